@@ -205,6 +205,8 @@ paths:
                 properties: { type: object, additionalProperties: { type: string } }
                 expected_rows: { type: integer, format: int64 }
                 append: { type: boolean, description: Whether the table may have been loaded before }
+                new_files: { type: boolean, description: Add to any table but only files that it has not had }
+                replace: { type: string, enum: [table, partitions], description: The rows that it takes the place of }
                 fingerprint: { type: string, description: Names the exact rows so that a repeat is refused }
                 inputs: { type: array, items: {}, description: Any JSON for the worker of each part }
                 options: { description: Any JSON for all workers }
@@ -275,11 +277,77 @@ paths:
                   accepted: { type: boolean }
         default: { $ref: "#/components/responses/Error" }
 
+  /api/imports/{id}/parts/{part}/failure:
+    parameters: [$ref: "#/components/parameters/Import", $ref: "#/components/parameters/Part"]
+    put:
+      operationId: reportFailure
+      summary: Tells the status why a part could not be done
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [message], properties: { message: { type: string } } }
+      responses:
+        "200": { description: It is noted }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/imports/{id}/workers/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Import"
+      - { name: name, in: path, required: true, schema: { type: string } }
+    put:
+      operationId: workerHeartbeat
+      summary: Tells the status how far a worker is
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                parts_under_way: { type: number, description: The sum of the fractions done of unreported parts }
+                parts_per_second: { type: number }
+                stopped: { type: boolean }
+      responses:
+        "200": { description: It is noted }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/imports/{table}/loaded-files:
+    parameters: [$ref: "#/components/parameters/Table"]
+    post:
+      operationId: loadedFiles
+      summary: Which of some files a table has had
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [files]
+              properties:
+                files: { type: array, items: {}, description: URIs or absolute paths or objects with a uri }
+      responses:
+        "200":
+          description: The answer
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  loaded: { type: array, items: { type: integer }, description: Indexes into files }
+                  changed: { type: array, items: { type: integer }, description: Those of them with another version }
+                  imports: { type: integer, description: How many imports have committed to the table }
+                  open: { type: array, items: { type: string }, description: The IDs of its open imports }
+        default: { $ref: "#/components/responses/Error" }
+
   /api/imports/{id}/commit:
     parameters: [$ref: "#/components/parameters/Import"]
     post:
       operationId: commitImport
       summary: Adds every part in one version. 409 while a part is missing, or after an abort.
+      parameters:
+        - { name: append, in: query, description: Overrules the plan's, schema: { type: boolean } }
+        - { name: discard_streamed_rows, in: query, description: Lets it replace streamed rows, schema: { type: boolean } }
       responses:
         "200": { $ref: "#/components/responses/Import" }
         default: { $ref: "#/components/responses/Error" }
@@ -369,6 +437,13 @@ components:
         files: { type: integer, format: int64 }
         bytes: { type: integer, format: int64 }
         version: { type: [integer, "null"], format: int64 }
+        replaced_rows: { type: integer, format: int64 }
+        progress: { type: number, minimum: 0, maximum: 1 }
+        activity: { type: [string, "null"], enum: [running, ready, failed, idle, null] }
+        workers: { type: integer }
+        active_at: { type: string, format: date-time }
+        seconds_left: { type: [integer, "null"] }
+        error: { type: [object, "null"], description: "The part, message and time of the last failure" }
         schema: { type: object, description: The Iceberg schema that files must have }
         partition_spec: { type: object }
         options: { type: object, description: "The planner's own, as it gave them" }

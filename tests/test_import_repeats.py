@@ -19,8 +19,9 @@ def test_the_same_files_are_a_repeat_however_they_are_planned(
     cluster.firth("table", "alter", table, "--add", "w long")
 
     again = cluster.firth(*command, f"--id={table}-2", "--parts=2", check=False)
-    assert "loads the same inputs" in again.stderr
-    cluster.firth("import", "commit", f"{table}-2", "--append")
+    assert "has already had 2 of these 2 file(s)" in again.stderr
+    cluster.firth(*command, f"--id={table}-2", "--append")
+    assert cluster.read(table, 0).num_rows == 4
 
 
 def test_types_that_parquet_declares_are_not_guesses(

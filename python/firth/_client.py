@@ -2,14 +2,14 @@ import contextlib
 import os
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 import pyarrow as pa
 
 from firth._catalog import NAMESPACES, split, table_path, tables_path
 from firth._cluster import Cluster
 from firth._errors import FirthError
-from firth._imports import BulkImport
+from firth._imports import BulkImport, new_files
 from firth._schemas import to_iceberg
 from firth._table import Table
 from firth._writer import Writer
@@ -87,6 +87,16 @@ class Client:
 
     def bulk_import(self, import_id: str) -> BulkImport:
         return BulkImport(self._cluster, import_id)
+
+    def new_files(
+        self, table: str, files: Sequence[Any], *, skip_changed: bool = False
+    ) -> list[Any]:
+        """Those of the files that no import has loaded into the table, for a plan's parts.
+
+        A file is a URI, an absolute path, or a dict with a "uri". If the dict has an "etag", or a
+        "size" and "modified_ms", a loaded file that has changed raises a `conflict`.
+        """
+        return new_files(self._cluster, table, files, skip_changed)
 
     def close(self) -> None:
         """Closes every writer, and raises if one of their writes failed."""

@@ -1,6 +1,7 @@
+import contextlib
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal
 
 import pyarrow as pa
@@ -19,18 +20,32 @@ from firth._sources import Source
 _TIMEOUT_S = 10
 # A report waits its turn behind the other workers' while the node reads their files.
 _REPORT_TIMEOUT_S = 60
+# A commit's work grows with the files that the table has had, and with those that it replaces.
+_COMMIT_TIMEOUT_S = 60
+_FILES_ASKED_AT_ONCE = 50_000
 _ROW_GROUP_BYTES = 64 << 20
 _FILE_BYTES = 512 << 20
 
 
 @dataclass(frozen=True, slots=True)
 class ImportStatus:
-    """`missing` lists the parts that no attempt has won. `rows` counts the others' rows."""
+    """`missing` lists the parts that no attempt has won. `rows` counts the others' rows.
+
+    `progress` goes from 0 to 1. Only an open import has an `activity`. `error` says why a missing
+    part last failed, or why the commit was refused.
+    """
 
     state: Literal["open", "committed", "aborted"]
     missing: list[int]
     rows: int
     version: int | None
+    replaced_rows: int = field(default=0, compare=False)
+    progress: float = field(default=0, compare=False)
+    activity: Literal["running", "ready", "failed", "idle"] | None = field(
+        default=None, compare=False
+    )
+    seconds_left: int | None = field(default=None, compare=False)
+    error: str | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,12 +74,18 @@ class BulkImport:
         properties: Mapping[str, str] | None = None,
         expected_rows: int | None = None,
         append: bool | None = None,
+        new_files: bool = False,
+        replace: Literal["table", "partitions"] | None = None,
     ) -> ImportStatus:
         """Opens the import, or resumes it. With a schema, its commit creates the table.
 
-        `parts` is their number, or a JSON value for each, such as a file name, to pin in the plan.
-        With `append=False`, the commit is refused if by then the table has been loaded. Unless it
-        is True, the commit is refused if another import has loaded these same parts.
+        `parts` is their number, or a JSON value for each to pin in the plan. The table remembers
+        the files that those name: as a URI, a list of URIs, or dicts with a "uri". The commit is
+        refused if it has had one of them, or if an import made it. Give one of these otherwise:
+
+        - `append=True` adds the rows in any case. False also refuses any table that was loaded.
+        - `new_files` adds to any table, but only files that it has not had. See `Client.new_files`.
+        - `replace` takes the place of the table's rows, or of the partitions that have new ones.
         """
         body = {
             "table": table,
@@ -74,6 +95,8 @@ class BulkImport:
             "properties": None if properties is None else dict(properties),
             "expected_rows": expected_rows,
             "append": append,
+            "new_files": new_files or None,
+            "replace": replace,
         }
         return _status(self._call("PUT", "", {k: v for k, v in body.items() if v is not None}))
 
@@ -121,6 +144,10 @@ class BulkImport:
             conflict = isinstance(error, FirthError) and error.code == "conflict"
             if conflict and _is_won(attempt.part, self._call("GET", "")):
                 return False
+            # After an outage, the caller should not wait through another.
+            if isinstance(error, Exception) and not (isinstance(error, FirthError) and error.retry):
+                with contextlib.suppress(FirthError):
+                    self.report_failure(attempt.part, str(error) or repr(error))
             raise
         source.part_is_won()
         return won
@@ -148,12 +175,20 @@ class BulkImport:
         path = f"{self._path}/parts/{attempt.part}"
         return bool(self._cluster.call("PUT", path, body, _REPORT_TIMEOUT_S)["accepted"])
 
-    def commit(self, *, append: bool = False) -> ImportStatus:
+    def report_failure(self, part: int, message: str) -> None:
+        """Tells the status why a part could not be done. It can still be tried again."""
+        self._call("PUT", f"/parts/{part}/failure", {"message": message})
+
+    def commit(self, *, append: bool = False, discard_streamed_rows: bool = False) -> ImportStatus:
         """Adds every part in one version. Raises a `conflict` while one is missing.
 
-        `append` does what `append=True` does in the plan.
+        `append` does what `append=True` does in the plan. A plan that replaces rows is refused if
+        any of those were streamed, unless `discard_streamed_rows` is given.
         """
-        return _status(self._call("POST", "/commit?append=true" if append else "/commit"))
+        flags = {"append": append, "discard_streamed_rows": discard_streamed_rows}
+        query = "&".join(f"{name}=true" for name, given in flags.items() if given)
+        path = f"{self._path}/commit" + (query and f"?{query}")
+        return _status(self._cluster.call("POST", path, None, _COMMIT_TIMEOUT_S))
 
     def abort(self) -> ImportStatus:
         return _status(self._call("POST", "/abort"))
@@ -194,7 +229,34 @@ def _is_won(part: int, status: Any) -> bool:
 
 
 def _status(answer: Any) -> ImportStatus:
-    return ImportStatus(answer["state"], answer["missing"], answer["rows"], answer.get("version"))
+    return ImportStatus(
+        answer["state"],
+        answer["missing"],
+        answer["rows"],
+        answer.get("version"),
+        answer.get("replaced_rows", 0),
+        answer.get("progress", 0),
+        answer.get("activity"),
+        answer.get("seconds_left"),
+        (answer.get("error") or {}).get("message"),
+    )
+
+
+def new_files(cluster: Cluster, table: str, files: Sequence[Any], skip_changed: bool) -> list[Any]:
+    new = []
+    for start in range(0, len(files), _FILES_ASKED_AT_ONCE):
+        some = list(files[start : start + _FILES_ASKED_AT_ONCE])
+        path = f"/api/imports/{segment(table)}/loaded-files"
+        answer = cluster.call("POST", path, {"files": some}, _COMMIT_TIMEOUT_S)
+        if answer["changed"] and not skip_changed:
+            raise FirthError(
+                "conflict",
+                f"{some[answer['changed'][0]]['uri']} has changed since table {table} loaded it."
+                " To leave such files out, give skip_changed=True",
+            )
+        loaded = set(answer["loaded"])
+        new += [file for index, file in enumerate(some) if index not in loaded]
+    return new
 
 
 def _row_groups(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
@@ -239,8 +301,8 @@ def _upload(groups: Iterator[pa.Table], folder: str, store: pyarrow.fs.FileSyste
 
 def _leaves(fields: Iterable[pa.Field], prefix: str = "") -> Iterator[tuple[str, pa.DataType]]:
     """Each column of values, with its path in Parquet."""
-    for field in fields:
-        kind, path = field.type, prefix + field.name
+    for column in fields:
+        kind, path = column.type, prefix + column.name
         if pa.types.is_struct(kind):
             yield from _leaves(kind, f"{path}.")
         elif pa.types.is_map(kind):

@@ -5,11 +5,14 @@ import dev.firth.client.BulkImport;
 import dev.firth.client.FirthClient;
 import dev.firth.client.ImportStatus;
 import dev.firth.importer.Job;
+import dev.firth.importer.Load;
 import dev.firth.importer.Planner;
 import dev.firth.importer.input.ObjectStores;
+import dev.firth.runtime.Json;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -30,7 +33,6 @@ import picocli.CommandLine.Parameters;
     })
 final class ImportCommand implements Callable<Integer> {
   private static final Pattern SHARE = Pattern.compile("(\\d{1,9})/(\\d{1,9})");
-  private static final int MISSING_SHOWN = 20;
 
   @Mixin JobArguments job = new JobArguments();
   @Mixin WorkOptions work = new WorkOptions();
@@ -42,19 +44,42 @@ final class ImportCommand implements Callable<Integer> {
     Job wanted = job.job();
     try (FirthClient client = access.connect()) {
       ObjectStores stores = access.stores(client);
-      ImportStatus planned = new Planner(client, stores, access::note).plan(wanted);
-      BulkImport bulk = client.bulkImport(planned.id());
-      try {
-        work.run(client, bulk, stores, _ -> true, access::note);
-        print(output, Planner.commit(bulk, wanted.append()));
-      } catch (IOException | RuntimeException e) {
-        access.note(
-            "Import %1$s stopped. Run this again to resume it, or give it up: firth import abort %1$s"
-                .formatted(planned.id()));
-        throw e;
+      Planner planner = new Planner(client, stores, access::note);
+      Optional<Planner.Planned> planned = planner.plan(wanted);
+      ImportStatus last = null;
+      while (planned.isPresent()) {
+        if (last != null) {
+          access.note(ImportText.describe(last));
+        }
+        last = finish(client, stores, planned.get().status().id(), wanted.load());
+        planned = planned.get().leavesFiles() ? planner.plan(wanted) : Optional.empty();
+      }
+      if (last == null) {
+        output.print(
+            nothingNew(wanted), () -> "There are no new files for " + wanted.table() + ".");
+      } else {
+        print(output, last);
       }
     }
     return 0;
+  }
+
+  private ImportStatus finish(FirthClient client, ObjectStores stores, String id, Load load)
+      throws IOException {
+    BulkImport bulk = client.bulkImport(id);
+    try {
+      work.run(client, bulk, stores, _ -> true, access::note);
+      return Planner.commit(bulk, load.mode() == Load.Mode.APPEND, load.discardStreamedRows());
+    } catch (IOException | RuntimeException e) {
+      access.note(
+          "Import %1$s stopped. Run this again to resume it, or give it up: firth import abort %1$s"
+              .formatted(id));
+      throw e;
+    }
+  }
+
+  private static JsonNode nothingNew(Job job) {
+    return Json.MAPPER.createObjectNode().putNull("id").put("table", job.table()).put("rows", 0);
   }
 
   @Command(description = "Pins the inputs, splits them into parts, and prints the import's ID.")
@@ -62,9 +87,14 @@ final class ImportCommand implements Callable<Integer> {
       throws IOException {
     Job wanted = job.job();
     try (FirthClient client = access.connect()) {
-      ImportStatus status = new Planner(client, access.stores(client), access::note).plan(wanted);
-      access.note(describe(status));
-      output.print(status.json(), status::id);
+      Optional<ImportStatus> status =
+          new Planner(client, access.stores(client), access::note)
+              .plan(wanted)
+              .map(Planner.Planned::status);
+      access.note(status.map(ImportText::describe).orElse("There are no new files."));
+      output.print(
+          status.map(ImportStatus::json).orElseGet(() -> nothingNew(wanted)),
+          () -> status.map(ImportStatus::id).orElse(""));
     }
   }
 
@@ -95,7 +125,7 @@ final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  @Command(description = "Shows an import's state and its missing parts.")
+  @Command(description = "Shows how far an import is, how long it has left, and why it stopped.")
   void status(@Parameters(paramLabel = "ID") String id, @Mixin NodeOptions node, @Mixin Output out)
       throws IOException {
     ask(node, id, BulkImport::status, out);
@@ -108,10 +138,14 @@ final class ImportCommand implements Callable<Integer> {
               names = "--append",
               description = "Add to a table that has been loaded since the plan.")
           boolean append,
+      @Option(
+              names = "--discard-streamed-rows",
+              description = "Let it replace rows that were streamed.")
+          boolean discardStreamedRows,
       @Mixin NodeOptions node,
       @Mixin Output out)
       throws IOException {
-    ask(node, id, bulk -> Planner.commit(bulk, append), out);
+    ask(node, id, bulk -> Planner.commit(bulk, append, discardStreamedRows), out);
   }
 
   @Command(description = "Gives an import up. Its files are deleted later.")
@@ -132,7 +166,7 @@ final class ImportCommand implements Callable<Integer> {
                   ? "No imports."
                   : imports
                       .valueStream()
-                      .map(one -> line(new ImportStatus(one)))
+                      .map(one -> ImportText.line(new ImportStatus(one)))
                       .collect(Collectors.joining("\n")));
     }
   }
@@ -154,36 +188,6 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   private static void print(Output output, ImportStatus status) {
-    output.print(status.json(), () -> describe(status));
-  }
-
-  private static String describe(ImportStatus status) {
-    String start = "Import %s into %s ".formatted(status.id(), status.table());
-    List<Integer> missing = status.missing();
-    return start
-        + switch (status.state()) {
-          case COMMITTED ->
-              "committed %d row(s) as version %d."
-                  .formatted(status.rows(), status.version().orElseThrow());
-          case ABORTED -> "is aborted.";
-          case OPEN ->
-              "is open, with %d row(s) in %d of %d parts.%s"
-                  .formatted(
-                      status.rows(),
-                      status.parts() - missing.size(),
-                      status.parts(),
-                      missing.isEmpty() || missing.size() > MISSING_SHOWN
-                          ? ""
-                          : " Missing: " + missing);
-        };
-  }
-
-  private static String line(ImportStatus status) {
-    return "%-9s  %11s parts  %s  %s"
-        .formatted(
-            status.json().path("state").asText(),
-            (status.parts() - status.missing().size()) + "/" + status.parts(),
-            status.id(),
-            status.table());
+    output.print(status.json(), () -> ImportText.describe(status));
   }
 }

@@ -66,12 +66,10 @@ final class JobArguments {
       description = "Refuse to commit any other number of rows.")
   @Nullable Long expectedRows;
 
-  @Option(names = "--append", description = "Add to a table that an earlier import made.")
-  boolean append;
-
   @Option(names = "--no-split", description = "Read each file in one piece.")
   boolean noSplit;
 
+  @Mixin LoadOptions load = new LoadOptions();
   @Mixin FolderOptions folders = new FolderOptions();
   @Mixin TextOptions text = new TextOptions();
 
@@ -94,7 +92,7 @@ final class JobArguments {
         all,
         parts,
         expectedRows,
-        append,
+        load.load(),
         !noSplit,
         text.settings());
   }

@@ -15,6 +15,9 @@ public final class BulkImport {
   /** A report waits its turn behind the other workers' while the node reads their files. */
   private static final Duration REPORT_TIMEOUT = Duration.ofMinutes(1);
 
+  /** A commit's work grows with the files that the table has had, and with those it replaces. */
+  private static final Duration COMMIT_TIMEOUT = Duration.ofMinutes(1);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /**
@@ -80,24 +83,53 @@ public final class BulkImport {
         .asBoolean();
   }
 
+  /**
+   * Tells the import's status how far a worker is. Call it about every 10 s.
+   *
+   * @param worker any name for this process, with the characters of an import's ID
+   * @param partsUnderWay the sum of the fractions that it has done of parts not yet reported
+   * @param partsPerSecond its speed; null once it has stopped
+   */
+  public void heartbeat(String worker, double partsUnderWay, @Nullable Double partsPerSecond) {
+    Map<String, ?> body =
+        partsPerSecond == null
+            ? Map.of("stopped", true)
+            : Map.of("parts_under_way", partsUnderWay, "parts_per_second", partsPerSecond);
+    call("PUT", "/workers/" + Api.segment(worker), body);
+  }
+
+  /** Tells the import's status why a part could not be done. It can still be tried again. */
+  public void reportFailure(int part, String message) {
+    call("PUT", "/parts/" + part + "/failure", Map.of("message", message));
+  }
+
   /** Adds every part in one version. Fails with CONFLICT if one is missing, or after an abort. */
   public ImportStatus commit() {
-    return new ImportStatus(call("POST", "/commit", null));
+    return commitWith("");
   }
 
   /** Commits as if the plan had been made {@link ImportPlan#withAppend}. */
   public ImportStatus commitAppending() {
-    return new ImportStatus(call("POST", "/commit?append=true", null));
+    return commitWith("?append=true");
   }
 
   /** Commits as if the plan had been made {@link ImportPlan#withoutAppend}. */
   public ImportStatus commitWithoutAppend() {
-    return new ImportStatus(call("POST", "/commit?append=false", null));
+    return commitWith("?append=false");
+  }
+
+  /** Commits a plan that replaces rows, even if some of those were streamed. */
+  public ImportStatus commitDiscardingStreamedRows() {
+    return commitWith("?discard_streamed_rows=true");
   }
 
   /** Fails with CONFLICT if the import has committed. */
   public ImportStatus abort() {
     return new ImportStatus(call("POST", "/abort", null));
+  }
+
+  private ImportStatus commitWith(String query) {
+    return new ImportStatus(api.call("POST", path + "/commit" + query, null, COMMIT_TIMEOUT));
   }
 
   private JsonNode call(String method, String below, @Nullable Object body) {

@@ -1,5 +1,6 @@
 package dev.firth.client;
 
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -59,6 +60,15 @@ public final class FirthClient implements AutoCloseable {
   /** The bulk import with this ID, which need not have been planned yet. */
   public BulkImport bulkImport(String id) {
     return new BulkImport(api().unattended(), id);
+  }
+
+  /**
+   * Which of these files a table has had. A table that does not exist has had none.
+   *
+   * @param files URIs, or objects as {@link ImportPlan#withInputs} takes them
+   */
+  public LoadedFiles loadedFiles(String table, List<?> files) {
+    return LoadedFiles.ask(api().unattended(), table, files);
   }
 
   /** Drops this client's connections, as a change of network would. No write is lost. */

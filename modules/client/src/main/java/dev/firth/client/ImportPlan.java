@@ -43,16 +43,34 @@ public final class ImportPlan {
   }
 
   /**
-   * Refuses the commit if by then the table has been loaded: if an import made it, or it has rows
-   * and takes no streams. So a job that is run again under another ID does not double its rows.
+   * Refuses the commit if by then the table has been loaded: if an import made it or added to it,
+   * or it has rows and takes no streams. So a job that is run again does not double its rows.
    */
   public ImportPlan withoutAppend() {
     return with("append", body.booleanNode(false));
   }
 
-  /** Lets the commit add inputs that another import has already added to the table. */
+  /** Lets the commit add to a table that an import made, and add files that the table has had. */
   public ImportPlan withAppend() {
     return with("append", body.booleanNode(true));
+  }
+
+  /**
+   * Lets the commit add to any table, unless that has had one of the files in the plan's inputs.
+   * {@link FirthClient#loadedFiles} tells which to leave out.
+   */
+  public ImportPlan withNewFiles() {
+    return with("new_files", body.booleanNode(true));
+  }
+
+  /** Has the commit take the place of all the table's rows. It needs the scope {@code admin}. */
+  public ImportPlan replacingTable() {
+    return with("replace", body.textNode("table"));
+  }
+
+  /** As {@link #replacingTable}, for only the partitions that the import has rows in. */
+  public ImportPlan replacingPartitions() {
+    return with("replace", body.textNode("partitions"));
   }
 
   /**
@@ -63,7 +81,11 @@ public final class ImportPlan {
     return with("fingerprint", body.textNode(fingerprint));
   }
 
-  /** Pins one value for each part, which every attempt at that part is handed. */
+  /**
+   * Pins one value for each part, which every attempt at that part is handed. The table remembers
+   * the files that they name: as a URI, an array of URIs, or objects with a {@code uri} and perhaps
+   * an {@code etag}, or a {@code size} and {@code modified_ms}.
+   */
   public ImportPlan withInputs(List<? extends JsonNode> inputs) {
     return with("inputs", body.arrayNode().addAll(inputs));
   }

@@ -1,9 +1,11 @@
 package dev.firth.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -45,6 +47,33 @@ public record ImportStatus(JsonNode json) {
   /** The rows of the parts that have been won. */
   public long rows() {
     return json.path("rows").asLong();
+  }
+
+  /** How much of the work is done, from 0 to 1, with what workers say of the missing parts. */
+  public double progress() {
+    return json.path("progress").asDouble();
+  }
+
+  /** For an open import: running, ready (to commit), failed or idle. */
+  public Optional<String> activity() {
+    return Optional.ofNullable(json.path("activity").textValue());
+  }
+
+  /** An estimate of the time until a running import has all its parts. */
+  public Optional<Duration> timeLeft() {
+    return json.hasNonNull("seconds_left")
+        ? Optional.of(Duration.ofSeconds(json.get("seconds_left").asLong()))
+        : Optional.empty();
+  }
+
+  /** Why a missing part last failed, or why the commit was refused. */
+  public Optional<String> error() {
+    return Optional.ofNullable(json.at("/error/message").textValue());
+  }
+
+  /** The rows of the files that the commit took away. */
+  public long replacedRows() {
+    return json.path("replaced_rows").asLong();
   }
 
   /** The table's version that added the rows, once the import has committed. */

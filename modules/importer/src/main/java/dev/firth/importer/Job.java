@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param schema of a new table: columns as in SQL, or Iceberg's JSON
  * @param partitionBy of a new table: fields such as {@code day(ts)}
  * @param properties of a new table
- * @param append whether the rows may be added to those of an earlier import
  * @param split whether a large file may be shared among parts and cores
  */
 public record Job(
@@ -26,6 +25,6 @@ public record Job(
     Map<String, String> properties,
     @Nullable Integer parts,
     @Nullable Long expectedRows,
-    boolean append,
+    Load load,
     boolean split,
     ReadOptions read) {}

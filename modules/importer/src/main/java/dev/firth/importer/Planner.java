@@ -15,7 +15,6 @@ import dev.firth.importer.input.Range;
 import dev.firth.importer.schema.Partitioning;
 import dev.firth.importer.schema.TypeText;
 import dev.firth.importer.text.ReadOptions;
-import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Json;
 import dev.firth.tables.ImportTables;
 import dev.firth.wire.ErrorCode;
@@ -23,14 +22,15 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -55,27 +55,96 @@ public final class Planner {
     this.notes = notes;
   }
 
-  public ImportStatus plan(Job job) throws IOException {
+  /**
+   * The import to work on.
+   *
+   * @param leavesFiles whether it is an earlier run's, which lacks files that have come since
+   */
+  public record Planned(ImportStatus status, boolean leavesFiles) {}
+
+  /** Nothing if the job is for new files, and there are none. */
+  public Optional<Planned> plan(Job job) throws IOException {
     TableName.parse(job.table());
     List<InputFile> files = inputs.find(job.places(), job.folders(), notes);
-    if (job.id() != null) {
-      Optional<ImportStatus> earlier = unlessMissing(client.bulkImport(job.id())::status);
-      return earlier.isPresent() ? resume(earlier.get(), job, files) : open(job.id(), job, files);
+    Optional<ImportStatus> named = Optional.ofNullable(job.id()).flatMap(this::status);
+    if (named.isPresent()) {
+      return Optional.of(new Planned(resume(named.get(), job, files), false));
     }
-    // An aborted import is not resumed. The next number takes its place.
+    return job.load().recurs()
+        ? planNext(job, files)
+        : Optional.of(openOrResume(defaultId(job), job, files));
+  }
+
+  /**
+   * Finds the open run of a job that recurs, or plans the next, numbered by its table's imports.
+   */
+  private Optional<Planned> planNext(Job job, List<InputFile> found) throws IOException {
+    boolean onlyNew = job.load().mode() == Load.Mode.NEW_FILES;
+    LoadedInputs had = new LoadedInputs(client, job.table(), onlyNew ? found : List.of());
+    List<InputFile> files = onlyNew ? had.onlyNew(job.load().skipChanged(), notes) : found;
+    String kind = "-" + job.load().mode().name().toLowerCase(Locale.ROOT).replace('_', '-') + ".";
+    String series = defaultId(job) + kind;
+    for (String id : job.id() == null ? had.openImports() : List.<String>of()) {
+      BulkImport earlier = client.bulkImport(id);
+      boolean same =
+          id.startsWith(series) || (onlyNew && id.contains(kind) && covers(job, found, earlier));
+      if (same && (!onlyNew || keepIfStillNew(earlier, job))) {
+        return Optional.of(new Planned(resume(earlier.status(), job, found), onlyNew));
+      }
+    }
+    return files.isEmpty()
+        ? Optional.empty()
+        : Optional.of(openOrResume(series + had.imports(), job, files));
+  }
+
+  /** A shell's glob that has grown gives other places, and so another ID, to the same job. */
+  private static boolean covers(Job job, List<InputFile> files, BulkImport earlier) {
+    return earlier.status().options().path("settings").asText().equals(settings(job))
+        && files.stream()
+            .map(InputFile::uri)
+            .collect(Collectors.toSet())
+            .containsAll(pinned(earlier).keySet());
+  }
+
+  /** An import that cannot be resumed leaves its place to the next number. */
+  private Planned openOrResume(String firstId, Job job, List<InputFile> files) throws IOException {
+    if (job.id() != null) {
+      return new Planned(open(job.id(), job, files), false);
+    }
     for (int number = 1; ; number++) {
-      String id = defaultId(job) + (number == 1 ? "" : "-" + number);
-      Optional<ImportStatus> earlier = unlessMissing(client.bulkImport(id)::status);
+      String id = firstId + (number == 1 ? "" : "-" + number);
+      Optional<ImportStatus> earlier = status(id);
       if (earlier.isEmpty()) {
-        return open(id, job, files);
-      } else if (!isVoid(earlier.get())) {
-        return resume(earlier.get(), job, files);
+        return new Planned(open(id, job, files), false);
+      } else if (job.load().recurs()
+          ? earlier.get().state() == ImportStatus.State.OPEN
+          : !isVoid(earlier.get())) {
+        return new Planned(
+            resume(earlier.get(), job, files), job.load().mode() == Load.Mode.NEW_FILES);
       }
     }
   }
 
+  private Optional<ImportStatus> status(String id) {
+    return unlessMissing(client.bulkImport(id)::status);
+  }
+
+  /** Aborts an earlier run if another import has loaded some of its files: it can never commit. */
+  private boolean keepIfStillNew(BulkImport earlier, Job job) {
+    if (!new LoadedInputs(client, job.table(), List.copyOf(pinned(earlier).values())).anyLoaded()
+        || earlier.status().state() == ImportStatus.State.COMMITTED) {
+      return true;
+    }
+    notes.accept(
+        "Aborted import " + earlier.abort().id() + ", as another has loaded some of its files");
+    return false;
+  }
+
   /** Commits an import, whoever planned it. */
-  public static ImportStatus commit(BulkImport bulk, boolean append) {
+  public static ImportStatus commit(BulkImport bulk, boolean append, boolean discardStreamedRows) {
+    if (discardStreamedRows) {
+      return bulk.commitDiscardingStreamedRows();
+    }
     if (append) {
       return bulk.commitAppending();
     }
@@ -115,12 +184,7 @@ public final class Planner {
         Parts.split(files, count, job.split()).stream()
             .map(Json.MAPPER::<JsonNode>valueToTree)
             .toList();
-    ImportPlan plan =
-        target
-            .plan()
-            .withInputs(parts)
-            .withOptions(Json.MAPPER.valueToTree(options))
-            .withFingerprint(fingerprint(files));
+    ImportPlan plan = target.plan().withInputs(parts).withOptions(Json.MAPPER.valueToTree(options));
     return client
         .bulkImport(id)
         .plan(job.expectedRows() == null ? plan : plan.withExpectedRows(job.expectedRows()));
@@ -133,19 +197,16 @@ public final class Planner {
       throws IOException {
     SplitFrames.requireIndexInColumns(files, readers);
     if (existing.isPresent()) {
-      if (job.schema() != null || !job.partitionBy().isEmpty() || !job.properties().isEmpty()) {
-        throw new FirthException(
-            ErrorCode.CONFLICT,
-            "Table %s exists. Leave out the options that describe a new one"
-                .formatted(job.table()));
+      ExistingTable table = new ExistingTable(job.table(), metadata(client, job.table()));
+      if (job.load().mode() == Load.Mode.PLAIN) {
+        table.requireNoEarlierImport();
+        new LoadedInputs(client, job.table(), files).requireAllNew();
       }
-      if (!job.append()) {
-        requireNoEarlierImport(job.table());
-      }
+      table.requireAsDescribed(job, existing.get());
       readers.tryOut(files, existing.get());
       ImportPlan into = ImportPlan.into(job.table(), parts);
       return new Target(
-          job.append() ? into.withAppend() : into.withoutAppend(),
+          job.load().state(into, table.takesStreams()),
           Units.of(existing.get(), files, readers),
           wasInferred(job.table()));
     }
@@ -154,6 +215,10 @@ public final class Planner {
             ? readers.infer(files)
             : SchemaParser.fromJson(Catalog.schemaOf(job.schema()));
     PartitionSpec spec = Partitioning.parse(schema, job.partitionBy());
+    if (job.load().mode() == Load.Mode.REPLACE_PARTITIONS && spec.isUnpartitioned()) {
+      throw new IllegalArgumentException(
+          "--replace-partitions needs --partition-by for a new table");
+    }
     readers.tryOut(files, schema);
     Units units = Units.of(schema, files, readers);
     Map<String, String> properties = new TreeMap<>(job.properties());
@@ -186,28 +251,6 @@ public final class Planner {
         .path("metadata");
   }
 
-  /**
-   * A job that is run again under another ID or from another path would double its table. Tables
-   * from before nodes named their imports are told by having versions, but no streams to make them.
-   * This saves the work of an import that its commit would refuse.
-   */
-  private void requireNoEarlierImport(String table) {
-    JsonNode metadata = metadata(client, table);
-    JsonNode properties = metadata.path("properties");
-    JsonNode creator = properties.path(ImportTables.CREATED_BY_PROPERTY);
-    if (creator.isTextual()
-        || (!properties.has(StreamLayout.KEY_PROPERTY) && !metadata.path("snapshots").isEmpty())) {
-      throw new FirthException(
-          ErrorCode.CONFLICT,
-          "Table %s %s. To add these rows to those that it has, give --append. To replace them, drop the table first"
-              .formatted(
-                  table,
-                  creator.isTextual()
-                      ? "was made by import " + creator.asText()
-                      : "has been loaded before"));
-    }
-  }
-
   private ImportStatus resume(ImportStatus earlier, Job job, List<InputFile> files) {
     if (earlier.state() == ImportStatus.State.COMMITTED && isVoid(earlier)) {
       throw new FirthException(
@@ -217,13 +260,13 @@ public final class Planner {
     }
     String difference =
         JobOptions.of(earlier).settings().equals(settings(job))
-            ? difference(client.bulkImport(earlier.id()), files)
+            ? difference(client.bulkImport(earlier.id()), job, files)
             : "Its table or its options differ";
     if (difference != null) {
       String remedy =
           earlier.state() == ImportStatus.State.OPEN
               ? "To start afresh, first run: firth import abort " + earlier.id()
-              : "To add all of these inputs to the table, also those that it has, give a new --id and --append. To replace its rows, drop the table first";
+              : "To load only the files that the table has not had, give --new-files, or to replace its rows, --replace; with either, give a new --id or none. To add all of these inputs once more, give a new --id and --append";
       throw new FirthException(
           ErrorCode.CONFLICT,
           "This is not the job that import %s planned. %s. %s"
@@ -237,15 +280,21 @@ public final class Planner {
     return earlier;
   }
 
-  /** The first way in which the files are not those that the plan pinned. */
-  private static @Nullable String difference(BulkImport earlier, List<InputFile> files) {
+  private static Map<String, InputFile> pinned(BulkImport earlier) {
     Map<String, InputFile> pinned = new TreeMap<>();
     Arrays.stream(Json.MAPPER.convertValue(earlier.inputs(), Range[][].class))
         .flatMap(Arrays::stream)
         .forEach(range -> pinned.put(range.file().uri(), range.file()));
+    return pinned;
+  }
+
+  /** The first way in which the files are not those that the plan pinned. */
+  private static @Nullable String difference(BulkImport earlier, Job job, List<InputFile> files) {
+    Map<String, InputFile> pinned = pinned(earlier);
+    boolean onlyNew = job.load().mode() == Load.Mode.NEW_FILES;
     for (InputFile file : files) {
       InputFile then = pinned.remove(file.uri());
-      if (then == null || !then.isStill(file)) {
+      if (then == null ? !onlyNew : !then.isStill(file)) {
         return "Input " + file.uri() + (then == null ? " is new" : " has changed");
       }
     }
@@ -255,22 +304,18 @@ public final class Planner {
         .orElse(null);
   }
 
-  /** The same versions of the same files are the same rows, however they are split or read. */
-  private static String fingerprint(List<InputFile> files) {
-    List<InputFile> sorted = files.stream().sorted(Comparator.comparing(InputFile::uri)).toList();
-    return UUID.nameUUIDFromBytes(Json.write(sorted)).toString();
-  }
-
   private static String settings(Job job) {
-    return digest(
-        Arrays.asList(
-            job.table(),
-            job.schema(),
-            job.partitionBy(),
-            new TreeMap<>(job.properties()),
-            job.expectedRows(),
-            job.split(),
-            job.read()));
+    String digest =
+        digest(
+            Arrays.asList(
+                job.table(),
+                job.schema(),
+                job.partitionBy(),
+                new TreeMap<>(job.properties()),
+                job.expectedRows(),
+                job.split(),
+                job.read()));
+    return job.load().recurs() ? digest + " " + job.load().mode() : digest;
   }
 
   private static String defaultId(Job job) {

@@ -23,8 +23,18 @@ public record Progress(int partsDone, int parts, long bytesDone, long bytes, Dur
     if (bytesDone == 0 || partsDone == parts) {
       return line;
     }
-    long left = Math.round((bytes - bytesDone) / perSecond);
-    return line + ", %d:%02d:%02d left".formatted(left / 3600, left / 60 % 60, left % 60);
+    Duration left = Duration.ofSeconds(Math.round((bytes - bytesDone) / perSecond));
+    return line + ", " + clock(left) + " left";
+  }
+
+  /** As hours, minutes and seconds. */
+  public static String clock(Duration time) {
+    return "%d:%02d:%02d".formatted(time.toHours(), time.toMinutesPart(), time.toSecondsPart());
+  }
+
+  /** How many parts' worth of its inputs the run has read. */
+  double partsRead() {
+    return Math.max(partsDone, (double) parts * bytesDone / Math.max(1, bytes));
   }
 
   private static String size(double bytes) {

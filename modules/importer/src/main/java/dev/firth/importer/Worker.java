@@ -69,12 +69,22 @@ public final class Worker {
     JobOptions options = JobOptions.of(status);
     List<Schema> schemas = InputSchemas.of(client, status, options);
     Readers readers = options.readers(new Inputs(stores), notes);
-    new Scheduler(
-            new Scheduler.Settings(partsAtOnce, STRAGGLER_PATIENCE, progress, notes),
-            parts,
-            options.bytes() * parts.size() / status.parts(),
-            (part, bytesDone) -> attemptEach(part, schemas, status, readers, bytesDone))
-        .run();
+    try (Heartbeat heartbeat = new Heartbeat(bulk)) {
+      new Scheduler(
+              new Scheduler.Settings(
+                  partsAtOnce, STRAGGLER_PATIENCE, progress.andThen(heartbeat::update), notes),
+              parts,
+              options.bytes() * parts.size() / status.parts(),
+              (part, bytesDone) -> {
+                try {
+                  attemptEach(part, schemas, status, readers, bytesDone);
+                } catch (IOException | RuntimeException e) {
+                  heartbeat.failed(part, e);
+                  throw e;
+                }
+              })
+          .run();
+    }
   }
 
   /** If the part fits none of the schemas, the first one's refusal is the one that is told. */

@@ -1,6 +1,7 @@
 package dev.firth.imports;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -8,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.firth.imports.loaded.SourceFile;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.Access.Scope;
@@ -38,6 +40,8 @@ final class ImportsApi implements ApiHandler {
   private final Records records;
   private final Lifecycle lifecycle;
   private final Reports reports;
+  private final Notes notes;
+  private final Status status;
   private final Listing listing;
 
   ImportsApi(Loop loop, Storage storage, Records records, Lifecycle lifecycle, Reports reports) {
@@ -46,7 +50,9 @@ final class ImportsApi implements ApiHandler {
     this.records = records;
     this.lifecycle = lifecycle;
     this.reports = reports;
-    this.listing = new Listing(records, lifecycle);
+    this.notes = new Notes(loop, storage);
+    this.status = new Status(loop, notes);
+    this.listing = new Listing(records, lifecycle, status);
   }
 
   @Override
@@ -65,10 +71,14 @@ final class ImportsApi implements ApiHandler {
       case "PUT /*" -> open(request);
       case "GET /*" -> status(request);
       case "GET /*/inputs" -> onPlan(request, this::inputs);
-      case "POST /*/commit" -> onPlan(request, p -> commit(p, append(request)));
+      case "POST /*/loaded-files" -> loadedFiles(request);
+      case "POST /*/commit" -> onPlan(request, p -> commit(p, commitOptions(p, request)));
       case "POST /*/abort" -> onPlan(request, this::abort);
       case "POST /*/parts/*/attempts" -> onPlan(request, p -> attempt(p, p.part(path.get(2))));
-      case "PUT /*/parts/*" -> onPlan(request, p -> report(p, p.part(path.get(2)), request));
+      case "PUT /*/parts/*" -> onPlan(request, p -> notedReport(p, p.part(path.get(2)), request));
+      case "PUT /*/parts/*/failure" ->
+          onPlan(request, p -> failure(p, p.part(path.get(2)), request));
+      case "PUT /*/workers/*" -> onPlan(request, p -> heartbeat(p, path.get(2), request));
       default ->
           throw new FirthException(
               ErrorCode.NOT_FOUND,
@@ -107,6 +117,9 @@ final class ImportsApi implements ApiHandler {
             body -> {
               TableName table = body.request().tableName();
               request.access().require(Scope.IMPORT, table);
+              if (body.request().replace() != null && body.request().schema().isNull()) {
+                request.access().require(Scope.ADMIN, table);
+              }
               // Only a token for the whole namespace covers a name that nobody has chosen.
               TableName any = new TableName(table.namespace(), "t" + loop.nonce());
               boolean ownsNamespace = request.access().allows(Scope.IMPORT, any);
@@ -130,6 +143,7 @@ final class ImportsApi implements ApiHandler {
       return Json.MAPPER
           .readerFor(type)
           .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .with(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
           .without(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .readValue(body);
     } catch (UnrecognizedPropertyException e) {
@@ -146,23 +160,55 @@ final class ImportsApi implements ApiHandler {
 
   /** Parts are read after the state, so that a committed import is never shown with one missing. */
   private CompletableFuture<ObjectNode> withProgress(Standing now) {
-    return records.progress(now.plan()).thenApply(progress -> Status.full(now, progress));
+    return records
+        .progress(now.plan())
+        .thenCompose(progress -> status.withActivity(Status.full(now, progress), now, progress));
   }
 
-  private CompletableFuture<ObjectNode> commit(Plan plan, @Nullable Boolean append) {
+  private CompletableFuture<ObjectNode> commit(Plan plan, ImportCommits.Options options) {
     CompletableFuture<Standing> standing = lifecycle.standing(plan);
     return records
         .progress(plan)
         .thenCompose(
             progress ->
                 standing
-                    .thenCompose(now -> lifecycle.commit(now, progress, append))
+                    .thenCompose(now -> commit(now, progress, options))
                     .thenApply(closed -> closed.require(State.COMMITTED))
                     .thenCompose(
                         committed ->
                             progress.missing().isEmpty()
                                 ? completedFuture(Status.full(committed, progress))
                                 : withProgress(committed)));
+  }
+
+  /** A commit that only comes too early is no failure. */
+  private CompletableFuture<Standing> commit(
+      Standing now, Progress progress, ImportCommits.Options options) {
+    return progress.missing().isEmpty()
+        ? notes.noting(
+            now.plan(), null, ErrorCode.CONFLICT, () -> lifecycle.commit(now, progress, options))
+        : lifecycle.commit(now, progress, options);
+  }
+
+  private CompletableFuture<ObjectNode> notedReport(Plan plan, int part, ApiRequest request) {
+    return notes.noting(plan, part, ErrorCode.INVALID, () -> report(plan, part, request));
+  }
+
+  private CompletableFuture<ObjectNode> heartbeat(Plan plan, String worker, ApiRequest request) {
+    if (!ID.matcher(worker).matches()) {
+      throw new FirthException(ErrorCode.INVALID, "A worker's name has the form of an import's ID");
+    }
+    return notes
+        .heartbeat(plan, worker, Json.readRequest(request.body(), Notes.Heartbeat.class))
+        .thenApply(_ -> Json.MAPPER.createObjectNode());
+  }
+
+  private CompletableFuture<ObjectNode> failure(Plan plan, int part, ApiRequest request) {
+    String message = Json.readRequest(request.body(), ObjectNode.class).path("message").textValue();
+    if (message == null) {
+      throw new FirthException(ErrorCode.INVALID, "A failure needs a 'message'");
+    }
+    return notes.failed(plan, part, message).thenApply(_ -> Json.MAPPER.createObjectNode());
   }
 
   private CompletableFuture<ObjectNode> abort(Plan plan) {
@@ -215,13 +261,41 @@ final class ImportsApi implements ApiHandler {
             .thenApply(all -> answer.putRawValue("inputs", raw(all)));
   }
 
-  private static @Nullable Boolean append(ApiRequest request) {
-    String append = request.query().get("append");
-    if (append != null && !append.matches("true|false")) {
+  /** The path has a table's name where the other calls have an import's ID. */
+  private CompletableFuture<ObjectNode> loadedFiles(ApiRequest request) {
+    TableName table = TableName.parse(request.path().getFirst());
+    request.access().require(Scope.IMPORT, table);
+    return loop.serve(() -> parseFiles(request.body()))
+        .thenCompose(files -> lifecycle.loadedFiles(table, files));
+  }
+
+  private static List<SourceFile> parseFiles(byte[] body) {
+    JsonNode files = Json.readRequest(body, ObjectNode.class).path("files");
+    List<SourceFile> named = files.valueStream().flatMap(f -> SourceFile.of(f).stream()).toList();
+    if (!files.isArray() || named.size() < files.size()) {
       throw new FirthException(
-          ErrorCode.INVALID, "A commit takes 'append=true', 'append=false', or nothing");
+          ErrorCode.INVALID,
+          "'files' must be an array of URIs, absolute paths, or objects with a 'uri'");
     }
-    return append == null ? null : Boolean.valueOf(append);
+    return named;
+  }
+
+  private static ImportCommits.Options commitOptions(Plan plan, ApiRequest request) {
+    boolean discards = requireNonNullElse(flag(request, "discard_streamed_rows"), false);
+    if (discards && plan.request().schema().isNull()) {
+      request.access().require(Scope.ADMIN, plan.request().tableName());
+    }
+    return new ImportCommits.Options(flag(request, "append"), discards);
+  }
+
+  private static @Nullable Boolean flag(ApiRequest request, String name) {
+    String value = request.query().get(name);
+    if (value != null && !value.matches("true|false")) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "A commit takes '%1$s=true', '%1$s=false', or nothing".formatted(name));
+    }
+    return value == null ? null : Boolean.valueOf(value);
   }
 
   private static int limit(ApiRequest request) {

@@ -1,10 +1,13 @@
 package dev.firth.imports;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.imports.loaded.SourceFile;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Storage;
 import dev.firth.tables.Definition;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +45,12 @@ final class Lifecycle {
   private final Loop loop;
   private final Records records;
   private final ImportTables tables;
-  private final PartCheck parts;
-  private final Loads loads;
+  private final LoadedFiles loaded;
+  private final ImportCommits commits;
 
   Lifecycle(Loop loop, Storage storage, Records records, ImportTables tables) {
-    this.parts = new PartCheck(storage);
-    this.loads = new Loads(storage, records, this::find);
+    this.loaded = new LoadedFiles(loop, storage, records, tables, this::find);
+    this.commits = new ImportCommits(tables, new PartCheck(storage), loaded);
     this.loop = loop;
     this.records = records;
     this.tables = tables;
@@ -63,7 +67,8 @@ final class Lifecycle {
       PinnedInputs.@Nullable Encoded inputs,
       boolean ownsNamespace) {
     PinnedInputs pinned = inputs == null ? null : inputs.pinned();
-    Plan wanted = new Plan(Versioned.FORMAT, id, loop.nonce(), loop.wallMs(), request, pinned);
+    Plan wanted =
+        new Plan(Versioned.FORMAT, id, loop.nonce(), loop.wallMs(), request, pinned, true);
     // The head is read first: a table that this very import has made then comes with its plan.
     return tables
         .read(request.tableName())
@@ -103,24 +108,32 @@ final class Lifecycle {
         .thenApply(found -> opened(plan, found));
   }
 
-  /**
-   * Commits if the import is open. The caller has read the progress after the request came.
-   *
-   * @param append whether the table may have been loaded before, or null to leave that to the plan
-   */
-  CompletableFuture<Standing> commit(Standing now, Progress progress, @Nullable Boolean append) {
+  /** What a planner needs to know of a table: which of its files that has had, among others. */
+  CompletableFuture<ObjectNode> loadedFiles(TableName name, List<SourceFile> files) {
+    return tables
+        .read(name)
+        .thenCompose(
+            head ->
+                loaded
+                    .find(head, files)
+                    .thenApply(
+                        had ->
+                            Json.MAPPER
+                                .createObjectNode()
+                                .putPOJO("loaded", had.keySet())
+                                .putPOJO("changed", had.keySet().stream().filter(had::get).toList())
+                                .put("imports", head.imported().count())
+                                .putPOJO("open", openOn(head))));
+  }
+
+  /** Commits if the import is open. The caller has read the progress after the request came. */
+  CompletableFuture<Standing> commit(
+      Standing now, Progress progress, ImportCommits.Options options) {
     if (!now.is(State.OPEN)) {
       return completedFuture(now);
     }
     Plan plan = now.plan();
-    TableName name = plan.request().tableName();
-    List<ImportTables.Part> manifests = progress.manifests();
-    Boolean said = append == null ? plan.request().append() : append;
-    boolean appends = plan.newTable() != null || requireNonNullElse(said, true);
-    return parts
-        .requireWhole(now, progress)
-        .thenCompose(_ -> loads.claim(now, progress, requireNonNullElse(said, false)))
-        .thenCompose(_ -> close(plan, tables.commit(name, plan.id(), manifests, appends)))
+    return close(plan, commits.commit(now, progress, options))
         // If another call has closed the import meanwhile, its objects may rightly be gone.
         .exceptionallyCompose(
             error ->
@@ -165,6 +178,13 @@ final class Lifecycle {
       throw new FirthException(
           ErrorCode.NOT_FOUND,
           "There is no table %s. Give a schema to create it".formatted(head.name()));
+    }
+    PartitionSpec spec = create == null ? requireNonNull(head.table()).spec() : create.spec();
+    if (plan.request().replace() == PlanRequest.Replace.PARTITIONS && spec.isUnpartitioned()) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "Table %s has no partitions. Replace the whole table (firth import --replace)"
+              .formatted(head.name()));
     }
     return (create == null ? Futures.done() : tables.checkNew(head.name(), create))
         .thenCompose(

@@ -23,9 +23,11 @@ final class Listing {
 
   private final Records records;
   private final Lifecycle lifecycle;
+  private final Status status;
   private final Gate reads = new Gate(READS);
 
-  Listing(Records records, Lifecycle lifecycle) {
+  Listing(Records records, Lifecycle lifecycle, Status status) {
+    this.status = status;
     this.records = records;
     this.lifecycle = lifecycle;
   }
@@ -90,11 +92,16 @@ final class Listing {
   }
 
   private CompletableFuture<Optional<ObjectNode>> describe(Standing now) {
-    CompletableFuture<List<Integer>> missing =
-        now.is(State.OPEN)
-            ? records.progress(now.plan()).thenApply(Progress::missing)
-            : completedFuture(List.of());
-    return missing.thenApply(parts -> Optional.of(Status.brief(now).putPOJO("missing", parts)));
+    ObjectNode brief = Status.brief(now);
+    return now.is(State.COMMITTED)
+        ? completedFuture(Optional.of(brief.putPOJO("missing", List.of())))
+        : records
+            .progress(now.plan())
+            .thenCompose(
+                progress ->
+                    status.withActivity(
+                        brief.putPOJO("missing", progress.missing()), now, progress))
+            .thenApply(Optional::of);
   }
 
   private static <T> CompletableFuture<Optional<T>> none() {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * An import's plan, as stored. It is written once and never changed.
  *
  * @param nonce also names the import's folder
+ * @param strictAppend false in the plans of releases up to 0.3.0, which keep the meaning that they
+ *     had: saying nothing admits any table, and {@code append: false} admits a streaming one
  */
 record Plan(
     int format,
@@ -22,7 +24,8 @@ record Plan(
     String nonce,
     long createdMs,
     PlanRequest request,
-    @Nullable PinnedInputs inputs)
+    @Nullable PinnedInputs inputs,
+    boolean strictAppend)
     implements Versioned {
 
   /**
@@ -61,7 +64,7 @@ record Plan(
 
   /** Enough to find and show where the import stands, and small whatever was planned. */
   Plan brief() {
-    return new Plan(format, id, nonce, createdMs, request.brief(), null);
+    return new Plan(format, id, nonce, createdMs, request.brief(), null, strictAppend);
   }
 
   boolean visibleTo(Access access) {

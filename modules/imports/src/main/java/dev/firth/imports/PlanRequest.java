@@ -3,6 +3,7 @@ package dev.firth.imports;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.firth.runtime.Json;
@@ -14,6 +15,7 @@ import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -24,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * What a planner asks for, apart from the parts' inputs. JSON that is absent is a JSON null.
  *
  * @param schema of the table to create; absent when the table exists
- * @param append false if the commit is to be refused when the table has been loaded before, and
- *     true if even the same inputs may be added again
+ * @param append true to add to any table, even files that it has had; false to add only to a table
+ *     that has not been loaded. Without it, only to one that no import made.
+ * @param newFiles whether to add to any table, but only files that it has not had
  * @param fingerprint names the exact rows, if the planner can, whatever parts they are split into
  * @param options whatever the planner wants its workers to know. Nodes do not look inside.
  */
@@ -37,10 +40,20 @@ record PlanRequest(
     Map<String, String> properties,
     @Nullable Long expectedRows,
     @Nullable Boolean append,
+    boolean newFiles,
+    @Nullable Replace replace,
     @Nullable String fingerprint,
     JsonNode options) {
   static final int MAX_PARTS = 10_000;
   private static final int MAX_BYTES = 1 << 20;
+
+  /** Which of the table's rows the import takes the place of. */
+  enum Replace {
+    @JsonProperty("table")
+    TABLE,
+    @JsonProperty("partitions")
+    PARTITIONS
+  }
 
   PlanRequest {
     table = requireNonNullElse(table, "");
@@ -56,6 +69,9 @@ record PlanRequest(
     }
     if (expectedRows != null && expectedRows < 0) {
       throw invalid("'expected_rows' cannot be negative");
+    }
+    if (Stream.of(append != null, newFiles, replace != null).filter(given -> given).count() > 1) {
+      throw invalid("A plan may have only one of 'append', 'new_files' and 'replace'");
     }
     SchemaSize.check(List.of(schema));
     if (newTable() == null && !(partitionSpec.isNull() && properties.isEmpty())) {
@@ -73,7 +89,8 @@ record PlanRequest(
   /** Without the fields that may be large. */
   PlanRequest brief() {
     JsonNode none = NullNode.instance;
-    return new PlanRequest(table, parts, none, none, Map.of(), expectedRows, append, null, none);
+    return new PlanRequest(
+        table, parts, none, none, Map.of(), expectedRows, append, newFiles, replace, null, none);
   }
 
   TableName tableName() {

@@ -9,8 +9,12 @@ import java.util.SortedMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
-/** The parts of a plan that have a record. */
-record Progress(Plan plan, SortedMap<Integer, PartRecord> parts) {
+/**
+ * The parts of a plan that have a record.
+ *
+ * @param wonMs when the store got each of those records
+ */
+record Progress(Plan plan, SortedMap<Integer, PartRecord> parts, List<Long> wonMs) {
   private static final int MISSING_NAMED = 20;
 
   List<Integer> missing() {

@@ -13,6 +13,7 @@ import dev.firth.store.Storage;
 import dev.firth.store.Swap;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -147,9 +148,14 @@ final class Records {
   /** Every part whose record was created before this call. */
   CompletableFuture<Progress> progress(Plan plan) {
     SortedMap<Integer, PartRecord> parts = new TreeMap<>();
+    List<Long> wonMs = new ArrayList<>();
     return storage
         .list(partsOf(plan))
-        .thenApply(all -> all.stream().map(o -> Integer.parseInt(name(o, partsOf(plan)))).toList())
+        .thenApply(
+            all -> {
+              all.forEach(record -> wonMs.add(record.modifiedMs()));
+              return all.stream().map(o -> Integer.parseInt(name(o, partsOf(plan)))).toList();
+            })
         .thenCompose(
             numbers ->
                 Futures.each(
@@ -165,7 +171,7 @@ final class Records {
                                             () ->
                                                 DamagedException.missing(
                                                     partsOf(plan) + number))))))
-        .thenApply(_ -> new Progress(plan, parts));
+        .thenApply(_ -> new Progress(plan, parts, wonMs));
   }
 
   /** It counts only if a head without the import's mark has been read first. */

@@ -1,17 +1,38 @@
 package dev.firth.imports;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
 import dev.firth.tables.Definition;
 import dev.firth.tables.ImportTables.State;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
 
 /** An import as the API shows it. */
 final class Status {
-  private Status() {}
+  private final Loop loop;
+  private final Notes notes;
+
+  Status(Loop loop, Notes notes) {
+    this.loop = loop;
+    this.notes = notes;
+  }
+
+  /** Adds how far the import is, how long it has left and why it has stopped. */
+  CompletableFuture<ObjectNode> withActivity(ObjectNode status, Standing now, Progress progress) {
+    return now.is(State.COMMITTED)
+        ? completedFuture(status)
+        : notes
+            .read(progress)
+            .thenApply(
+                said ->
+                    new Activity(progress, said, loop.wallMs()).addTo(status, now.is(State.OPEN)));
+  }
 
   /** What a listing shows, which needs no part's record. */
   static ObjectNode brief(Standing now) {
@@ -23,6 +44,8 @@ final class Status {
         .put("state", now.stateText())
         .put("parts", plan.request().parts())
         .put("planned_at", Instant.ofEpochMilli(plan.createdMs()).toString())
+        .put("progress", 1.0)
+        .put("replaced_rows", now.mark().replacedRows())
         .put("version", now.is(State.COMMITTED) ? Long.valueOf(now.mark().version()) : null);
   }
 

@@ -371,7 +371,7 @@ class CommitChecksTest {
     job.accept("next", "tuesday");
     node.ask("POST first/commit");
 
-    refused(() -> node.ask("POST again/commit"), "import first, which is committed, loads the");
+    refused(() -> node.ask("POST again/commit"), "has already had an import with the same inputs");
     node.ask("POST next/commit");
     assertThat(rows()).isEqualTo(2);
     node.ask("POST again/commit?append=true");

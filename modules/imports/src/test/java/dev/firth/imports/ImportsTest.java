@@ -137,7 +137,7 @@ class ImportsTest {
     work("first", 0, 1);
     a.ask("POST first/commit");
     loop.advance(5_000);
-    Map<String, Object> plan = Map.of("table", "fleet.history", "parts", 1);
+    Map<String, Object> plan = Map.of("table", "fleet.history", "parts", 1, "append", true);
 
     // It has seen a head without the mark, and then no outcome.
     CompletableFuture<Void> hold = b.store.holdWrites("imports/pending/");

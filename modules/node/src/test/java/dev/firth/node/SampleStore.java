@@ -108,7 +108,8 @@ final class SampleStore {
     node.imports("PUT done", "{'table': 'fleet.history', 'parts': 1, 'schema': " + HISTORY + "}");
     assertThat(node.work("done", 0, 100)).isTrue();
     node.imports("POST done/commit", "");
-    node.imports("PUT open", "{'table': 'fleet.history', 'parts': 2, 'inputs': ['a', 'b']}");
+    node.imports(
+        "PUT open", "{'table': 'fleet.history', 'parts': 2, 'append': true, 'inputs': ['a', 'b']}");
     assertThat(node.work("open", 0, 101)).isTrue();
   }
 

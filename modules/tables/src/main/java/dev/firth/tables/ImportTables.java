@@ -1,5 +1,6 @@
 package dev.firth.tables;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestLayout;
 import dev.firth.wire.TableName;
@@ -55,11 +56,9 @@ public interface ImportTables {
 
   /**
    * If the import is open, adds the manifests in one version and marks it committed. Fails with
-   * CONFLICT, and leaves it open, if the table has changed so that a part no longer fits.
-   *
-   * @param append whether the table may have been loaded before. If not, that is a CONFLICT too.
+   * CONFLICT, and leaves it open, if a part no longer fits the table or the terms are not met.
    */
-  CompletableFuture<Target> commit(TableName name, String id, List<Part> parts, boolean append);
+  CompletableFuture<Target> commit(TableName name, String id, List<Part> parts, Terms terms);
 
   /** If the import is open, marks it aborted and frees a name that it reserved. */
   CompletableFuture<Target> abort(TableName name, String id);
@@ -89,6 +88,46 @@ public interface ImportTables {
     }
   }
 
+  /**
+   * What a commit asks of its table, and does beyond adding its parts.
+   *
+   * @param loadedFiles null to leave the table's record of loaded files as it is
+   * @param replace null to keep the table's rows
+   */
+  record Terms(Into into, @Nullable RecordSwap loadedFiles, @Nullable Replace replace) {
+    public static final Terms APPEND = new Terms(Into.ANY_TABLE, null, null);
+  }
+
+  /** Which tables a commit may add to. */
+  enum Into {
+    ANY_TABLE,
+    /** One that no import has made. */
+    CREATED_TABLE,
+    /** One that no import has made or loaded, and that has no rows unless it takes streams. */
+    UNLOADED_TABLE
+  }
+
+  /** Puts a record of loaded files in the place of the one that it was checked against. */
+  record RecordSwap(@Nullable String from, String to) {}
+
+  /**
+   * Which rows an import takes the place of.
+   *
+   * @param partitions whether only those of the partitions that it has rows in
+   * @param discardsStreamed whether streamed rows may be among them
+   */
+  record Replace(boolean partitions, boolean discardsStreamed) {}
+
+  /**
+   * What imports have done to a table.
+   *
+   * @param count how many have committed, apart from those of releases up to 0.3.0
+   * @param loadedFiles the key of the record of their files; null until one has named any
+   */
+  record Imported(long count, @Nullable String loadedFiles) {
+    public static final Imported NONE = new Imported(0, null);
+  }
+
   /** What a new table is made from. Its field IDs are assigned afresh. */
   record NewTable(Schema schema, PartitionSpec spec, Map<String, String> properties) {}
 
@@ -104,15 +143,25 @@ public interface ImportTables {
       @Nullable Definition table,
       boolean reserved,
       Map<String, Mark> marks,
-      long cleared) {}
+      long cleared,
+      Imported imported) {}
 
   /**
    * Where an import stands.
    *
    * @param table the table that it was opened on
    * @param version the sequence number of its version, once it has committed
+   * @param replacedRows the rows of the files that this version took away
    */
-  record Mark(State state, UUID table, long version) {}
+  record Mark(
+      State state,
+      UUID table,
+      long version,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long replacedRows) {
+    public Mark(State state, UUID table, long version) {
+      this(state, table, version, 0);
+    }
+  }
 
   /** The states of a mark. Only an open one changes. */
   enum State {

@@ -44,9 +44,9 @@ final class ImportHeadsTest {
         .hasMessageContaining("reserved by an open import");
     assertThat(open("night", PLAIN).marks()).containsOnlyKeys("night");
 
-    await(imports.commit(EVENTS, "night", parts, true));
+    await(imports.commit(EVENTS, "night", parts, ImportTables.Terms.APPEND));
     await(imports.abort(EVENTS, "night"));
-    Target repeated = await(imports.commit(EVENTS, "night", parts, true));
+    Target repeated = await(imports.commit(EVENTS, "night", parts, ImportTables.Terms.APPEND));
 
     assertThat(repeated.marks().get("night").version()).isEqualTo(1);
     assertThat(files(cluster.read().newScan())).hasSize(5);
@@ -73,7 +73,9 @@ final class ImportHeadsTest {
     cluster.create(1);
 
     assertThat(
-            await(imports.commit(EVENTS, "night", List.of(part(opened, 1)), true))
+            await(
+                    imports.commit(
+                        EVENTS, "night", List.of(part(opened, 1)), ImportTables.Terms.APPEND))
                 .marks()
                 .get("night")
                 .state())
@@ -129,7 +131,7 @@ final class ImportHeadsTest {
             "night",
             List.of(
                 await(imports.writeManifest(table, table.prefix() + "part.avro", 7, added, false))),
-            true));
+            ImportTables.Terms.APPEND));
 
     List<TableFiles.LiveFile> last = UpkeepTest.live(cluster).subList(2, 3);
     assertThat(

@@ -381,7 +381,7 @@ final class MendedBoundsTest extends HistoryFixture {
   private CompletableFuture<?> commitImport(Part part) {
     ImportTables imports = cluster.node(0).tables.imports();
     return imports
-        .commit(TestCluster.EVENTS, "night", List.of(part), true)
+        .commit(TestCluster.EVENTS, "night", List.of(part), ImportTables.Terms.APPEND)
         .thenCompose(_ -> imports.clear(TestCluster.EVENTS, "night"));
   }
 

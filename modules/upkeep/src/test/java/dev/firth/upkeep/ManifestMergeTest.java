@@ -73,7 +73,7 @@ class ManifestMergeTest {
             .map(key -> imports.writeManifest(table, key, snapshotId, List.of(file()), false))
             .map(node.loop::await)
             .toList();
-    node.loop.await(imports.commit(EVENTS, id, written, true));
+    node.loop.await(imports.commit(EVENTS, id, written, ImportTables.Terms.APPEND));
   }
 
   private DataFile file() {

@@ -1,6 +1,7 @@
 package dev.firth.importer.input;
 
 import static dev.firth.importer.input.Inputs.onStore;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -99,7 +100,7 @@ final class InputSearch {
       // The size of a link that leads nowhere, such as an editor's lock, is 0.
       if (!path.endsWith("/")
           && hidden.takes(path, place.relativize(file).toString(), file.toFile().length())) {
-        files.add(Inputs.describe(file));
+        files.add(Inputs.describe(file).withResolved(file.toRealPath().toString()));
       }
     }
     return files;
@@ -120,7 +121,7 @@ final class InputSearch {
 
   /** Links give one file several paths, but one identity. */
   private static Object identity(InputFile file) throws IOException {
-    Path path = Path.of(file.uri()).toRealPath();
+    Path path = Path.of(requireNonNullElse(file.resolved(), file.uri()));
     // Some mounted file systems give many files one key, so it counts only with hard links.
     if (path.getFileSystem().supportedFileAttributeViews().contains("unix")
         && (int) Files.getAttribute(path, "unix:nlink") > 1) {

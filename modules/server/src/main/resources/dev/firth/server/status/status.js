@@ -192,16 +192,41 @@ function ranges(numbers) {
   return starts.map((start, i) => (start === ends[i] ? start : `${start}-${ends[i]}`)).join(", ");
 }
 
+function timeLeft(seconds) {
+  const minutes = Math.ceil(seconds / 60);
+  return minutes > 90 ? `${(minutes / 60).toFixed(1)} h` : seconds > 90 ? `${minutes} min` : `${seconds} s`;
+}
+
+/** How long an import has left, or why it has stopped. */
+function importNews({ state, activity, missing, error, seconds_left, active_at }) {
+  const lines = [];
+  if (seconds_left != null) {
+    lines.push(element("div", "", `About ${timeLeft(seconds_left)} left`));
+  } else if (activity === "idle") {
+    lines.push(element("div", "", `No news since ${new Date(active_at).toLocaleString()}`));
+  }
+  if (error) {
+    const what = error.part === null ? "Commit" : `Part ${error.part}`;
+    lines.push(element("div", "bad", `${what}: ${error.message}`));
+  }
+  if (state === "open" && missing.length) {
+    lines.push(element("div", "quiet", `Missing ${ranges(missing)}`));
+  }
+  return lines;
+}
+
 function showImports({ imports }) {
-  const tones = { open: "warn", committed: "good", aborted: "quiet" };
-  const importRow = ({ id, table, state, parts, missing }) =>
-    row(
-      cell("name", id, element("div", "quiet", table)),
-      cell(tones[state], state),
-      cell("", bar(1 - missing.length / parts)),
-      cell("number", `${parts - missing.length} of ${parts}`),
-      cell("name", state === "open" ? ranges(missing) : ""),
+  const tones = { failed: "bad", idle: "warn", ready: "warn", committed: "good", aborted: "quiet" };
+  const importRow = (one) => {
+    const state = one.activity ?? one.state;
+    return row(
+      cell("name", one.id, element("div", "quiet", one.table)),
+      cell(tones[state] ?? "", state),
+      cell("", bar(one.progress)),
+      cell("number", `${one.parts - one.missing.length} of ${one.parts}`),
+      cell("details", ...importNews(one)),
     );
+  };
   fill("imports", imports.map(importRow), "None lately");
 }
 

@@ -1,5 +1,6 @@
 package dev.firth.sim.check;
 
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +12,19 @@ public final class Bulk {
   final int rowCount;
   @Nullable UUID table;
   boolean toldAborted;
+  List<String> files = List.of();
+  boolean replaces;
 
   Bulk(int number, int rowCount) {
     this.number = number;
     this.rowCount = rowCount;
+  }
+
+  /** Tells the checks which files it loads, and whether it takes the place of earlier imports. */
+  public Bulk loading(List<String> names, boolean replacing) {
+    files = names;
+    replaces = replacing;
+    return this;
   }
 
   public String id() {

@@ -62,6 +62,12 @@ final class LineageChecker {
         read = readAgain(snapshot, read);
         known.put(id(snapshot), read);
       }
+      if (snapshot.path("summary").path("operation").asText().equals("overwrite")
+          && !synthetic(snapshot)) {
+        // Incremental readers stop at an overwrite, and start again from its rows.
+        seen.clear();
+        read.rows().forEach((lane, rows) -> seen.put(lane, (BitSet) rows.clone()));
+      }
       read.appended()
           .forEach(
               (lane, rows) -> {

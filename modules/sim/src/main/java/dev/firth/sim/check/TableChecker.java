@@ -8,6 +8,7 @@ import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +29,7 @@ final class TableChecker {
     final LineageChecker lineage;
     final Map<Long, Version> versions = new TreeMap<>();
     final Set<Integer> imports = new TreeSet<>();
+    final Set<Integer> replacedImports = new TreeSet<>();
     String checkpoint = "";
     String metadata = "";
     List<JsonNode> checkpointed = List.of();
@@ -204,14 +206,28 @@ final class TableChecker {
       }
       history.committed = end;
     }
-    lanes.keySet().stream().filter(lane -> lane < 0).forEach(table.imports::add);
+    requireImports(uuid, table, lanes);
+  }
+
+  private void requireImports(UUID uuid, Table table, Map<Integer, BitSet> lanes) {
+    List<Integer> added =
+        lanes.keySet().stream().filter(lane -> lane < 0 && !table.imports.contains(lane)).toList();
+    if (added.stream().anyMatch(lane -> ledger.bulk(-1 - lane).replaces)) {
+      table.replacedImports.addAll(table.imports);
+    }
+    table.imports.addAll(added);
+    Set<String> files = new HashSet<>();
     for (int lane : table.imports) {
       Bulk bulk = ledger.bulk(-1 - lane);
+      boolean live = !table.replacedImports.contains(lane);
       int rows = lanes.getOrDefault(lane, new BitSet()).cardinality();
-      if (rows != bulk.rowCount
+      if (rows != (live ? bulk.rowCount : 0)
           || bulk.toldAborted
           || (bulk.table != null && !bulk.table.equals(uuid))) {
         world.fail("P4 whole", "a version has " + rows + " rows of " + bulk);
+      }
+      if (live && !bulk.files.stream().allMatch(files::add)) {
+        world.fail("P4 once", "a version has some of " + bulk.files + " twice");
       }
       bulk.table = uuid;
     }

@@ -22,11 +22,20 @@ public final class Planner {
   private boolean over;
 
   public Planner(Clients clients, TableName table, boolean creates) {
+    this(clients, table, creates, (int) clients.world().between(1, 4));
+  }
+
+  private Planner(Clients clients, TableName table, boolean creates, int parts) {
+    this(
+        clients, clients.ledger().newImport(parts * Worker.PART_ROWS), plan(table, parts, creates));
+  }
+
+  /** With a plan of the caller's own. */
+  public Planner(Clients clients, Bulk bulk, String plan) {
     this.clients = clients;
     this.world = clients.world();
-    int parts = (int) world.between(1, 4);
-    this.bulk = clients.ledger().newImport(parts * Worker.PART_ROWS);
-    this.plan = plan(table, parts, creates);
+    this.bulk = bulk;
+    this.plan = plan;
     this.aborts = world.oneOf(0.0, 0.0, 0.5);
     pass();
   }
@@ -92,6 +101,9 @@ public final class Planner {
                 told(reply);
               } else if (reply.status() != 409) {
                 world.fail("no wrong refusal", how + " of " + bulk.id() + " got " + reply);
+              } else if (reply.body().toString().contains("Otherwise abort the import")) {
+                world.mark("an import is refused by its table");
+                close("abort");
               }
             });
   }

@@ -12,6 +12,7 @@ import dev.firth.tables.commit.Change;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Lifecycle;
+import dev.firth.tables.commit.Overwrite;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.ManifestBuilder;
@@ -96,14 +97,21 @@ public final class ImportHeads implements ImportTables {
 
   @Override
   public CompletableFuture<Target> commit(
-      TableName name, String id, List<Part> parts, boolean append) {
+      TableName name, String id, List<Part> parts, Terms terms) {
+    if (terms.replace() != null) {
+      return layouts(parts)
+          .thenCompose(
+              found -> new Overwrite(context, commits, name, id, parts, found, terms).run())
+          .thenCompose(head -> target(name, head));
+    }
     return Futures.both(
         context
             .heads()
             .read(name)
             .thenApply(stored -> Change.Once.after(stored.head(), context.loop())),
         layouts(parts),
-        (once, found) -> submit(name, new Change.CommitImport(once, id, parts, found, append)));
+        (once, found) ->
+            submit(name, new Change.CommitImport(once, id, parts, found, terms, null)));
   }
 
   @Override
@@ -189,12 +197,20 @@ public final class ImportHeads implements ImportTables {
   private CompletableFuture<Target> target(TableName name, Head head) {
     Head.Table table = head.table();
     if (table == null) {
-      return completedFuture(new Target(name, null, false, head.imports(), head.cleared()));
+      return completedFuture(
+          new Target(name, null, false, head.imports(), head.cleared(), Imported.NONE));
     }
     return context
         .heads()
         .definition(name, table)
         .thenApply(
-            found -> new Target(name, found, table.reserved(), head.imports(), head.cleared()));
+            found ->
+                new Target(
+                    name,
+                    found,
+                    table.reserved(),
+                    head.imports(),
+                    head.cleared(),
+                    table.imported()));
   }
 }

@@ -294,12 +294,17 @@ final class Draft {
     for (ManifestLayout layout : commit.layouts()) {
       ImportRules.requireFit(commit.id(), layout.spec(), target.definition());
     }
-    if (!commit.append() && !target.reserved()) {
-      ImportRules.requireFirstLoad(
-          commit.id(), target.definition(), requireNonNull(target.manifests()));
+    if (!target.reserved()) {
+      ImportRules.requireAdmitted(
+          commit.id(),
+          commit.terms().into(),
+          target.definition(),
+          target.imported(),
+          requireNonNull(target.manifests()));
     }
-    long version = target.addImport(commit.parts());
-    imports.put(commit.id(), new Mark(State.COMMITTED, target.uuid(), version));
+    long version = target.addImport(commit);
+    long replaced = commit.removal() == null ? 0 : commit.removal().rows();
+    imports.put(commit.id(), new Mark(State.COMMITTED, target.uuid(), version, replaced));
   }
 
   private boolean abortImport(String id) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.firth.runtime.Json;
 import dev.firth.tables.Definition;
 import dev.firth.tables.ImportTables;
+import dev.firth.tables.ImportTables.Imported;
 import dev.firth.tables.Peer;
 import dev.firth.tables.head.Ancestry;
 import dev.firth.tables.head.Contents;
@@ -22,6 +23,7 @@ import dev.firth.tables.manifest.ManifestList;
 import dev.firth.tables.rules.Expiry;
 import dev.firth.tables.rules.ExpiryGuard;
 import dev.firth.tables.rules.Gap;
+import dev.firth.tables.rules.ImportRules;
 import dev.firth.tables.rules.MetadataSize;
 import dev.firth.tables.rules.NameMappings;
 import dev.firth.tables.rules.OldEntries;
@@ -38,6 +40,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +66,7 @@ final class TableDraft {
   private boolean reserved;
   private boolean byName;
   private @Nullable Long soundFrom;
+  private Imported imported = Imported.NONE;
   private boolean mustCheckpoint;
 
   /** No snapshot can follow in the same batch, as the table must be mended first. */
@@ -94,6 +98,7 @@ final class TableDraft {
     reserved = table.reserved();
     byName = table.byName();
     soundFrom = table.soundFrom();
+    imported = table.imported();
   }
 
   /** A new table. */
@@ -185,11 +190,37 @@ final class TableDraft {
     return true;
   }
 
+  Imported imported() {
+    return imported;
+  }
+
   /** Adds an import's manifests, shows a reserved table, and returns the version's number. */
-  long addImport(List<ImportTables.Part> parts) {
+  long addImport(Change.CommitImport commit) {
+    ImportTables.RecordSwap record = commit.terms().loadedFiles();
+    Removal removal = commit.removal();
+    if ((record != null && !Objects.equals(record.from(), imported.loadedFiles()))
+        || (removal != null
+            && !removal.appliesTo(
+                requireNonNull(manifests),
+                uploads.counter(),
+                imported.count(),
+                definitionCounter))) {
+      throw ImportRules.overtaken(commit.id());
+    }
+    List<ImportTables.Part> parts = commit.parts();
     List<Manifest> added = parts.stream().map(ImportTables.Part::manifest).toList();
     long bytes = parts.stream().mapToLong(ImportTables.Part::bytes).sum();
-    addSnapshot(new Summary(DataOperations.APPEND, added, List.of(), bytes, 0));
+    addSnapshot(
+        removal == null || removal.manifests().removed().isEmpty()
+            ? new Summary(DataOperations.APPEND, added, List.of(), bytes, 0)
+            : new Summary(
+                DataOperations.OVERWRITE,
+                Stream.concat(added.stream(), removal.manifests().added().stream()).toList(),
+                removal.manifests().removed(),
+                bytes,
+                removal.bytes()));
+    imported =
+        new Imported(imported.count() + 1, record == null ? imported.loadedFiles() : record.to());
     reserved = false;
     byName |= parts.stream().anyMatch(ImportTables.Part::byName);
     if (parts.stream().anyMatch(ImportTables.Part::ofEarlierRelease)) {
@@ -371,7 +402,15 @@ final class TableDraft {
       history = new Head.History(stored.checkpoint(), List.copyOf(tail), list, key, publish);
     }
     return new Head.Table(
-        uuid(), reserved, byName, soundFrom, definitionCounter, progress, history, committer);
+        uuid(),
+        reserved,
+        byName,
+        soundFrom,
+        definitionCounter,
+        progress,
+        history,
+        imported,
+        committer);
   }
 
   private Metadata history() {

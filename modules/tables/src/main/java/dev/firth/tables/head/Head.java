@@ -1,5 +1,6 @@
 package dev.firth.tables.head;
 
+import dev.firth.tables.ImportTables.Imported;
 import dev.firth.tables.ImportTables.Mark;
 import dev.firth.tables.Peer;
 import java.util.List;
@@ -58,6 +59,7 @@ public record Head(
    *     that mislead engines; null until a table of an earlier release has been looked through
    * @param definition the counter of the last head that may have changed schemas or properties, or
    *     brought in entries of an earlier release
+   * @param imported what imports have done to it
    * @param committer the node that swaps this head; null until the table's first change
    */
   public record Table(
@@ -68,10 +70,23 @@ public record Head(
       long definition,
       Progress progress,
       History history,
+      Imported imported,
       @Nullable Peer committer) {
+    public Table {
+      imported = Objects.requireNonNullElse(imported, Imported.NONE);
+    }
+
     public Table with(History newHistory, @Nullable Peer newCommitter) {
       return new Table(
-          uuid, reserved, byName, soundFrom, definition, progress, newHistory, newCommitter);
+          uuid,
+          reserved,
+          byName,
+          soundFrom,
+          definition,
+          progress,
+          newHistory,
+          imported,
+          newCommitter);
     }
   }
 

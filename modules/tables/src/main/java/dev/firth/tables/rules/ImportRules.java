@@ -1,7 +1,10 @@
 package dev.firth.tables.rules;
 
+import dev.firth.runtime.Futures;
 import dev.firth.tables.Definition;
 import dev.firth.tables.ImportTables;
+import dev.firth.tables.ImportTables.Imported;
+import dev.firth.tables.ImportTables.Into;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -11,6 +14,8 @@ import org.apache.iceberg.types.CheckCompatibility;
 
 /** What an import assumed of its table, checked again in the swap that would commit it. */
 public final class ImportRules {
+  private static final String OVERTAKEN = "other commits to its table came first. Commit again";
+
   private ImportRules() {}
 
   /**
@@ -30,11 +35,14 @@ public final class ImportRules {
     }
   }
 
-  /** Refuses a table that an import made, or that has rows and no streams to account for them. */
-  public static void requireFirstLoad(String id, Definition table, List<Manifest> manifests) {
+  /** Refuses a table that the import did not mean to add to. */
+  public static void requireAdmitted(
+      String id, Into into, Definition table, Imported imported, List<Manifest> manifests) {
     String creator = table.properties().get(ImportTables.CREATED_BY_PROPERTY);
     boolean hasRows = manifests.stream().anyMatch(m -> !m.deletes() && m.liveFiles() > 0);
-    if (creator != null || (hasRows && StreamRules.buckets(table.properties()) == 0)) {
+    boolean loaded =
+        imported.count() > 0 || (hasRows && StreamRules.buckets(table.properties()) == 0);
+    if ((into != Into.ANY_TABLE && creator != null) || (into == Into.UNLOADED_TABLE && loaded)) {
       throw conflict(
           id,
           "table %s %s. To add these rows to those that it has, commit with append (firth import --append). Otherwise abort the import"
@@ -42,6 +50,18 @@ public final class ImportRules {
                   table.ref().name(),
                   creator == null ? "has been loaded before" : "was made by import " + creator));
     }
+  }
+
+  /** The refusal of a commit that was prepared for an older state of its table. */
+  public static FirthException overtaken(String id) {
+    return conflict(id, OVERTAKEN);
+  }
+
+  /** Whether to prepare a commit again. Only a refusal's code and text come back from a peer. */
+  public static boolean isOvertaken(Throwable error) {
+    return Futures.cause(error) instanceof FirthException refusal
+        && refusal.code() == ErrorCode.CONFLICT
+        && String.valueOf(refusal.getMessage()).endsWith(OVERTAKEN);
   }
 
   /** All that decides a file's partition, which its fields' names do not. */
@@ -58,7 +78,7 @@ public final class ImportRules {
             .formatted(table.ref().name(), how));
   }
 
-  private static FirthException conflict(String id, String reason) {
+  public static FirthException conflict(String id, String reason) {
     return new FirthException(ErrorCode.CONFLICT, "Import " + id + " cannot commit: " + reason);
   }
 }

@@ -1,0 +1,132 @@
+package dev.firth.imports;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.imports.loaded.SourceFile;
+import dev.firth.runtime.Futures;
+import dev.firth.tables.ImportTables;
+import dev.firth.tables.ImportTables.Into;
+import dev.firth.tables.ImportTables.Target;
+import dev.firth.tables.ImportTables.Terms;
+import dev.firth.tables.rules.ImportRules;
+import dev.firth.tables.rules.StreamRules;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Takes an open import whose parts are all there through its checks, and into its table's head. */
+final class ImportCommits {
+  /** Each time that a commit is overtaken, another one has been made. */
+  private static final int ATTEMPTS = 8;
+
+  /**
+   * What the caller of a commit says, beyond the plan.
+   *
+   * @param append takes the place of the plan's, unless it is null
+   */
+  record Options(@Nullable Boolean append, boolean discardStreamedRows) {}
+
+  private record Key(String nonce, Options options) {}
+
+  private final ImportTables tables;
+  private final PartCheck check;
+  private final LoadedFiles loaded;
+
+  /** A caller that gives up waiting and commits again joins its first call. */
+  private final Map<Key, CompletableFuture<Target>> inFlight = new HashMap<>();
+
+  ImportCommits(ImportTables tables, PartCheck check, LoadedFiles loaded) {
+    this.tables = tables;
+    this.check = check;
+    this.loaded = loaded;
+  }
+
+  /** Answers with a head in which the import is no longer open. */
+  CompletableFuture<Target> commit(Standing open, Progress progress, Options options) {
+    Key key = new Key(open.plan().nonce(), options);
+    CompletableFuture<Target> running = inFlight.get(key);
+    if (running != null) {
+      return running;
+    }
+    List<ImportTables.Part> parts = progress.manifests();
+    PlanRequest request = open.plan().request();
+    if (parts.isEmpty()
+        && request.replace() == PlanRequest.Replace.TABLE
+        && request.expectedRows() == null) {
+      throw ImportRules.conflict(
+          open.plan().id(),
+          "it has no rows, and would leave the table empty. If that is meant, plan it with expected_rows 0 (firth import --expect-rows 0)");
+    }
+    CompletableFuture<Target> started =
+        Futures.both(
+            check.requireWhole(open, progress),
+            loaded.of(open.plan()),
+            (_, files) -> attempt(open, parts, files, options, ATTEMPTS));
+    inFlight.put(key, started);
+    return started.whenComplete((_, _) -> inFlight.remove(key));
+  }
+
+  private CompletableFuture<Target> attempt(
+      Standing open,
+      List<ImportTables.Part> parts,
+      List<SourceFile> files,
+      Options options,
+      int left) {
+    Plan plan = open.plan();
+    PlanRequest request = plan.request();
+    TableName name = request.tableName();
+    Boolean append = options.append() == null ? request.append() : options.append();
+    boolean once = !requireNonNullElse(append, false) && request.replace() == null;
+    Into into = once ? into(open, append == null) : Into.ANY_TABLE;
+    ImportTables.Replace replace =
+        request.replace() == null || plan.newTable() != null
+            ? null
+            : new ImportTables.Replace(
+                request.replace() == PlanRequest.Replace.PARTITIONS, options.discardStreamedRows());
+    return loaded
+        .prepare(open, files, once)
+        .thenCompose(
+            swap ->
+                tables
+                    .commit(name, plan.id(), parts, new Terms(into, swap.orElse(null), replace))
+                    .whenComplete(
+                        (_, error) -> {
+                          if (error == null && swap.isPresent()) {
+                            Futures.logFailure(
+                                loaded.collect(name), "Collecting the old loaded files of " + name);
+                          }
+                        }))
+        .exceptionallyCompose(
+            error -> {
+              if (!ImportRules.isOvertaken(error)) {
+                return failedFuture(error);
+              }
+              if (left == 1) {
+                throw new FirthException(
+                    ErrorCode.UNAVAILABLE, String.valueOf(Futures.cause(error).getMessage()));
+              }
+              return attempt(open, parts, files, options, left - 1);
+            });
+  }
+
+  /**
+   * For a plan that neither appends nor replaces: it is silent, or says that it does not append.
+   */
+  private static Into into(Standing open, boolean silent) {
+    Plan plan = open.plan();
+    if (silent) {
+      return plan.strictAppend() && !plan.request().newFiles()
+          ? Into.CREATED_TABLE
+          : Into.ANY_TABLE;
+    }
+    boolean streams = StreamRules.buckets(requireNonNull(open.table()).properties()) > 0;
+    return plan.strictAppend() || !streams ? Into.UNLOADED_TABLE : Into.CREATED_TABLE;
+  }
+}

@@ -1,0 +1,247 @@
+package dev.firth.imports;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.imports.loaded.FileRecord;
+import dev.firth.imports.loaded.FileRecords;
+import dev.firth.imports.loaded.SourceFile;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
+import dev.firth.store.DamagedException;
+import dev.firth.store.Listed;
+import dev.firth.store.Storage;
+import dev.firth.tables.ImportTables;
+import dev.firth.tables.ImportTables.RecordSwap;
+import dev.firth.tables.ImportTables.State;
+import dev.firth.tables.ImportTables.Target;
+import dev.firth.tables.rules.ImportRules;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a table from loading a file twice. A commit checks its plan's files against the record that
+ * the head names, stores the record that follows, and swaps the head only if it still names the
+ * first. So of two imports that race, the second is checked again with the files of the first.
+ */
+final class LoadedFiles {
+  /** Release 0.3.0 noted here the ID of each import that was about to commit to a table. */
+  private static final String EARLIER_CLAIMS = "imports/loads/";
+
+  /** These begin the names that stand for a whole plan, which no file's name does. */
+  private static final String FINGERPRINT = "fingerprint ";
+
+  private static final String INPUTS = "inputs ";
+  private static final int FILES_NAMED = 3;
+
+  private record Claim(int format, String id) implements Versioned {}
+
+  private final Loop loop;
+  private final Storage storage;
+  private final Records records;
+  private final ImportTables tables;
+  private final Function<Plan, CompletableFuture<Optional<Standing>>> standings;
+  private final Map<UUID, CompletableFuture<FileRecord>> migrations = new HashMap<>();
+
+  LoadedFiles(
+      Loop loop,
+      Storage storage,
+      Records records,
+      ImportTables tables,
+      Function<Plan, CompletableFuture<Optional<Standing>>> standings) {
+    this.loop = loop;
+    this.storage = storage;
+    this.records = records;
+    this.tables = tables;
+    this.standings = standings;
+  }
+
+  /**
+   * What a plan loads: its files, and its fingerprint. With neither, its inputs count as a file.
+   */
+  CompletableFuture<List<SourceFile>> of(Plan plan) {
+    PinnedInputs inputs = plan.inputs();
+    CompletableFuture<List<SourceFile>> named =
+        inputs == null
+            ? completedFuture(List.of())
+            : records
+                .inputs(inputs, 0, inputs.wholeLength(), inputs::isWhole)
+                .thenCompose(array -> loop.serve(() -> SourceFile.inInputs(array)));
+    return named.thenApply(
+        files -> {
+          List<SourceFile> all = new ArrayList<>(files);
+          if (plan.request().fingerprint() instanceof String fingerprint) {
+            all.add(whole(FINGERPRINT, fingerprint));
+          } else if (files.isEmpty() && inputs != null) {
+            all.add(whole(INPUTS, List.of(inputs.digest(), plan.request().options())));
+          }
+          return all;
+        });
+  }
+
+  /** For each of the files that the table has had, by its index, whether its version differs. */
+  CompletableFuture<SortedMap<Integer, Boolean>> find(Target head, List<SourceFile> files) {
+    return head.table() == null || files.isEmpty()
+        ? completedFuture(new TreeMap<>())
+        : withRecord(head, (_, stored, record) -> stored.find(record, files));
+  }
+
+  /**
+   * Stores the record that a commit is to leave, if that differs from the table's.
+   *
+   * @param once whether to fail with CONFLICT if the table has had any of the files
+   */
+  CompletableFuture<Optional<RecordSwap>> prepare(
+      Standing open, List<SourceFile> files, boolean once) {
+    Plan plan = open.plan();
+    boolean clears = plan.request().replace() == PlanRequest.Replace.TABLE;
+    if (files.isEmpty() && !clears) {
+      return completedFuture(Optional.empty());
+    }
+    Use<Optional<RecordSwap>> use =
+        (key, stored, record) ->
+            (once
+                    ? stored.find(record, files).thenAccept(had -> refuse(plan, files, had))
+                    : Futures.done())
+                .thenCompose(
+                    _ -> stored.add(clears ? record.next().cleared() : record.next(), files))
+                .thenCompose(
+                    next -> stored.put(next).thenApply(to -> Optional.of(new RecordSwap(key, to))));
+    return tables
+        .read(plan.request().tableName())
+        .thenCompose(
+            head ->
+                // The commit of an import that has been closed meanwhile changes nothing.
+                open.mark().equals(head.marks().get(plan.id()))
+                    ? withRecord(head, use)
+                    : completedFuture(Optional.empty()));
+  }
+
+  /** Deletes the table's earlier records, and those of commits that lost. */
+  CompletableFuture<Void> collect(TableName name) {
+    return tables
+        .read(name)
+        .thenCompose(
+            head ->
+                head.imported().loadedFiles() == null
+                    ? Futures.done()
+                    : withRecord(
+                        head,
+                        (key, stored, record) -> stored.collect(requireNonNull(key), record)));
+  }
+
+  /** Something that is done with a table's record, whose key is null if the head names none. */
+  private interface Use<T> {
+    CompletableFuture<T> apply(@Nullable String key, FileRecords stored, FileRecord record);
+  }
+
+  /** A record is deleted once it is replaced, so it is damaged only if the head still names it. */
+  private <T> CompletableFuture<T> withRecord(Target head, Use<T> use) {
+    TableRef table = requireNonNull(head.table()).ref();
+    String key = head.imported().loadedFiles();
+    FileRecords stored = new FileRecords(loop, storage, table.uuid());
+    return (key == null ? earlier(table.uuid(), stored) : stored.read(key))
+        .thenCompose(record -> use.apply(key, stored, record))
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof DamagedException
+                    ? tables
+                        .read(head.name())
+                        .thenCompose(
+                            now -> {
+                              if (now.table() == null || !now.table().ref().equals(table)) {
+                                throw new FirthException(
+                                    ErrorCode.UNAVAILABLE, head.name() + " has just been dropped");
+                              }
+                              return Objects.equals(key, now.imported().loadedFiles())
+                                  ? failedFuture(error)
+                                  : withRecord(now, use);
+                            })
+                    : failedFuture(error));
+  }
+
+  /** The record of what release 0.3.0 loaded into a table. The first to need it makes it. */
+  private CompletableFuture<FileRecord> earlier(UUID table, FileRecords stored) {
+    CompletableFuture<FileRecord> running = migrations.get(table);
+    if (running != null) {
+      return running;
+    }
+    CompletableFuture<FileRecord> started =
+        Futures.both(
+            stored.findEarlier(),
+            storage.list(EARLIER_CLAIMS + table + "/"),
+            (found, claims) ->
+                found.isPresent() || claims.isEmpty()
+                    ? completedFuture(found.orElse(FileRecord.EMPTY))
+                    : migrate(claims, stored));
+    migrations.put(table, started);
+    return started.whenComplete((_, _) -> migrations.remove(table));
+  }
+
+  private CompletableFuture<FileRecord> migrate(List<Listed> claims, FileRecords stored) {
+    CompletableFuture<FileRecord> record = completedFuture(FileRecord.EMPTY);
+    for (Listed claim :
+        claims.stream().sorted(Comparator.comparingLong(Listed::modifiedMs)).toList()) {
+      record =
+          record.thenCompose(
+              soFar -> committedFiles(claim.key()).thenCompose(files -> stored.add(soFar, files)));
+    }
+    return record.thenCompose(whole -> stored.putEarlier(whole).thenApply(_ -> whole));
+  }
+
+  private CompletableFuture<List<SourceFile>> committedFiles(String claim) {
+    return storage
+        .get(claim)
+        .thenApply(blob -> blob.orElseThrow(() -> DamagedException.missing(claim)))
+        .thenCompose(blob -> records.plan(Versioned.parse(blob, Claim.class).id()))
+        .thenCompose(standings)
+        .thenCompose(
+            found ->
+                found
+                    .filter(now -> now.is(State.COMMITTED))
+                    .map(now -> of(now.plan()))
+                    .orElseGet(() -> completedFuture(List.of())));
+  }
+
+  private static SourceFile whole(String kind, Object value) {
+    return new SourceFile(kind + UUID.nameUUIDFromBytes(Json.write(value)), "");
+  }
+
+  private static void refuse(Plan plan, List<SourceFile> files, SortedMap<Integer, Boolean> had) {
+    if (had.isEmpty()) {
+      return;
+    }
+    List<String> names =
+        had.keySet().stream()
+            .map(index -> files.get(index).name())
+            .filter(name -> !name.startsWith(FINGERPRINT) && !name.startsWith(INPUTS))
+            .toList();
+    String what =
+        names.isEmpty()
+            ? "an import with the same inputs or fingerprint"
+            : "%d of its files: %s"
+                .formatted(
+                    names.size(), String.join(", ", names.stream().limit(FILES_NAMED).toList()));
+    throw ImportRules.conflict(
+        plan.id(),
+        "table %s has already had %s. To add them once more, commit with append (firth import --append). Otherwise abort the import"
+            .formatted(plan.request().table(), what));
+  }
+}

@@ -1,0 +1,214 @@
+package dev.firth.imports.loaded;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
+import dev.firth.store.Blob;
+import dev.firth.store.DamagedException;
+import dev.firth.store.Listed;
+import dev.firth.store.Storage;
+import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Waves;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Reads and writes one table's {@link FileRecord records} of loaded files. Used on the loop. The
+ * table's head says which record counts.
+ */
+public final class FileRecords {
+  /** Bounds the memory of a merge. Larger runs are left as they are. */
+  private static final int MERGED_FILES = 1 << 19;
+
+  private static final int BLOCKS_AT_ONCE = 128;
+
+  /** The record of what releases up to 0.3.0 loaded, which counts while the head names none. */
+  private static final String EARLIER = "0-earlier.json";
+
+  private record Place(Run run, int block, List<Search.Sought> candidates) {}
+
+  private final Loop loop;
+  private final Storage storage;
+  private final String folder;
+
+  public FileRecords(Loop loop, Storage storage, UUID table) {
+    this.loop = loop;
+    this.storage = storage;
+    // The underscore hides it from Iceberg's search for orphans.
+    this.folder = Keys.table(table) + "_loaded/";
+  }
+
+  public CompletableFuture<FileRecord> read(String key) {
+    return storage
+        .get(key)
+        .thenApply(blob -> blob.orElseThrow(() -> DamagedException.missing(key)))
+        .thenCompose(this::parse);
+  }
+
+  /** Answers with its key. */
+  public CompletableFuture<String> put(FileRecord record) {
+    String key = folder + name(record, ".json");
+    return storage.put(key, Json.write(record)).thenApply(_ -> key);
+  }
+
+  public CompletableFuture<Optional<FileRecord>> findEarlier() {
+    return storage
+        .get(folder + EARLIER)
+        .thenCompose(
+            blob ->
+                blob.isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : parse(blob.get()).thenApply(Optional::of));
+  }
+
+  public CompletableFuture<Void> putEarlier(FileRecord record) {
+    return storage.put(folder + EARLIER, Json.write(record));
+  }
+
+  /** For each of the files that the record has, by its index, whether its version differs. */
+  public CompletableFuture<SortedMap<Integer, Boolean>> find(
+      FileRecord record, List<SourceFile> files) {
+    if (record.runs().isEmpty()) {
+      return completedFuture(new TreeMap<>());
+    }
+    return loop.serve(() -> places(record, new Search(files)))
+        .thenCompose(
+            places ->
+                Waves.flatMap(
+                    places,
+                    BLOCKS_AT_ONCE,
+                    place ->
+                        block(place.run(), place.block())
+                            .thenCompose(
+                                bytes ->
+                                    loop.serve(
+                                        () -> List.of(Search.match(place.candidates(), bytes))))))
+        .thenCompose(
+            matches ->
+                loop.serve(
+                    () -> {
+                      // A later run has the later version.
+                      SortedMap<Integer, Boolean> found = new TreeMap<>();
+                      matches.forEach(found::putAll);
+                      return found;
+                    }));
+  }
+
+  /**
+   * Stores a run of these files, and answers with the record that has it. The run takes in the
+   * latest ones while they are no more than twice its size, so small imports leave few runs.
+   */
+  public CompletableFuture<FileRecord> add(FileRecord record, List<SourceFile> files) {
+    if (files.isEmpty()) {
+      return completedFuture(record);
+    }
+    List<Run> kept = new ArrayList<>(record.runs());
+    List<Run> merged = new ArrayList<>();
+    int size = files.size();
+    while (!kept.isEmpty()
+        && kept.getLast().files() <= 2 * size
+        && kept.getLast().files() + size <= MERGED_FILES) {
+      size += kept.getLast().files();
+      merged.addFirst(kept.removeLast());
+    }
+    String name = name(record, ".run");
+    return Waves.flatMap(merged, Waves.RECORDS, this::blocks)
+        .thenCompose(blocks -> loop.serve(() -> encode(name, merged, blocks, files)))
+        .thenCompose(
+            encoded -> {
+              kept.add(encoded.run());
+              return storage.put(folder + name, Unpooled.wrappedBuffer(encoded.bytes()));
+            })
+        .thenApply(_ -> record.with(List.copyOf(kept)));
+  }
+
+  /** Deletes what neither this record, which a head has named, nor any later one can need. */
+  public CompletableFuture<Void> collect(String key, FileRecord record) {
+    Set<String> needed = new HashSet<>(Set.of(key));
+    record.runs().forEach(run -> needed.add(folder + run.name()));
+    return storage
+        .list(folder)
+        .thenCompose(
+            listed ->
+                storage.delete(
+                    listed.stream()
+                        .map(Listed::key)
+                        .filter(
+                            one -> !needed.contains(one) && generation(one) <= record.generation())
+                        .toList()));
+  }
+
+  private String name(FileRecord record, String kind) {
+    return record.generation() + "-" + loop.nonce() + kind;
+  }
+
+  private long generation(String key) {
+    return Long.parseLong(key, folder.length(), key.indexOf('-', folder.length()), 10);
+  }
+
+  private CompletableFuture<FileRecord> parse(Blob blob) {
+    return loop.serve(() -> Json.read(blob.bytes(), FileRecord.class));
+  }
+
+  private static List<Place> places(FileRecord record, Search search) {
+    return record.runs().stream()
+        .filter(search::meets)
+        .flatMap(
+            run ->
+                IntStream.range(0, run.blocks().size())
+                    .mapToObj(block -> new Place(run, block, search.candidates(run, block))))
+        .filter(place -> !place.candidates().isEmpty())
+        .toList();
+  }
+
+  private static Run.Encoded encode(
+      String name, List<Run> merged, List<byte[]> blocks, List<SourceFile> files) {
+    List<FileHash> hashes = new ArrayList<>();
+    for (byte[] block : blocks) {
+      ByteBuffer entries = ByteBuffer.wrap(block);
+      for (int i = 0; i < block.length / FileHash.BYTES; i++) {
+        hashes.add(FileHash.at(entries, i));
+      }
+    }
+    files.forEach(file -> hashes.add(FileHash.of(file)));
+    List<String> names =
+        Stream.concat(
+                files.stream().map(SourceFile::name),
+                merged.stream().flatMap(run -> Stream.of(run.first(), run.last())))
+            .toList();
+    return Run.encode(name, Collections.min(names), Collections.max(names), hashes);
+  }
+
+  private CompletableFuture<List<byte[]>> blocks(Run run) {
+    return Futures.map(
+        IntStream.range(0, run.blocks().size()).boxed().toList(), block -> block(run, block));
+  }
+
+  private CompletableFuture<byte[]> block(Run run, int block) {
+    String key = folder + run.name();
+    return storage
+        .getRange(key, (long) block * Run.BLOCK_BYTES, run.length(block))
+        .thenApply(
+            blob -> {
+              byte[] bytes = blob.orElseThrow(() -> DamagedException.missing(key)).bytes();
+              if (!run.isBlock(block, bytes)) {
+                throw DamagedException.corrupt(key, "it fails its checksum");
+              }
+              return bytes;
+            });
+  }
+}

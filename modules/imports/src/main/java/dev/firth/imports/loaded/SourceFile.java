@@ -1,0 +1,68 @@
+package dev.firth.imports.loaded;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.firth.runtime.Json;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A file that an import reads, as its plan names it.
+ *
+ * @param version tells its contents apart from others under the name; empty if it is not known
+ */
+public record SourceFile(String name, String version) {
+  private static final Pattern LOCATION = Pattern.compile("/.+|[a-z][a-z0-9]*://.+");
+
+  /** The files that a plan's array of inputs names, each once. It parses one part's at a time. */
+  public static List<SourceFile> inInputs(byte[] array) throws IOException {
+    Map<String, SourceFile> files = new LinkedHashMap<>();
+    try (MappingIterator<JsonNode> inputs =
+        Json.MAPPER
+            .readerFor(JsonNode.class)
+            .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .readValues(array)) {
+      while (inputs.hasNextValue()) {
+        JsonNode input = requireNonNullElse(inputs.nextValue(), NullNode.instance);
+        Stream.concat(
+                (input.isArray() ? input.valueStream() : Stream.of(input))
+                    .filter(JsonNode::isTextual),
+                input.findParents("uri").stream())
+            .flatMap(value -> of(value).stream())
+            .forEach(file -> files.putIfAbsent(file.name(), file));
+      }
+    }
+    return List.copyOf(files.values());
+  }
+
+  /** The file that a URI, an absolute path or an object with a {@code uri} names. */
+  public static Optional<SourceFile> of(JsonNode value) {
+    if (value.isTextual()) {
+      return Optional.of(new SourceFile(value.asText(), ""))
+          .filter(file -> LOCATION.matcher(file.name()).matches());
+    }
+    String name = value.path(value.hasNonNull("resolved") ? "resolved" : "uri").textValue();
+    return Optional.ofNullable(name).map(found -> new SourceFile(found, version(value)));
+  }
+
+  /** An object that is uploaded again with the same bytes has a new time, but the same ETag. */
+  private static String version(JsonNode file) {
+    if (file.hasNonNull("etag")) {
+      return file.get("etag").asText().replace("\"", "");
+    }
+    return Stream.of("size", "modified_ms")
+        .filter(file::hasNonNull)
+        .map(field -> file.get(field).asText())
+        .collect(Collectors.joining("/"));
+  }
+}

@@ -1,0 +1,191 @@
+package dev.firth.imports;
+
+import static dev.firth.imports.Jobs.json;
+import static dev.firth.imports.Jobs.refused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.runtime.Json;
+import dev.firth.store.Checksums;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.SchemaParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A table remembers the files that it has loaded, and a commit does not add one again unasked. */
+class LoadedFilesTest {
+  private static final String STREAMS = ", 'properties': {'firth.bucket-key': 'day'}";
+
+  private final Jobs jobs = new Jobs();
+  private final TestNode node = jobs.node;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'s3://lake/a'",
+        "['s3://lake/c', 's3://lake/a']",
+        "{'uri': 's3://lake/a', 'etag': 'other'}",
+        "[{'start': 0, 'file': {'uri': '/latest/a', 'resolved': 's3://lake/a'}}]"
+      })
+  void anOverlapIsRefusedByNameUnlessItIsAskedFor(String input) {
+    jobs.create(STREAMS);
+    jobs.load("monday", "'inputs': [['s3://lake/a', 's3://lake/b']]", "mon");
+
+    refused(() -> jobs.load("tuesday", "'inputs': [" + input + "]", "tue"), "s3://lake/a");
+    jobs.load("wednesday", "'inputs': ['s3://lake/d']", "wed");
+    assertThat(jobs.rows()).isEqualTo(2);
+    node.ask("POST tuesday/commit?append=true");
+    assertThat(jobs.rows()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'inputs': [17]", "'fingerprint': 'night 42'"})
+  void aPlanThatNamesNoFilesCountsAsOne(String fields) {
+    jobs.create("");
+    jobs.load("first", fields, "mon");
+
+    refused(() -> jobs.load("again", fields, "mon"), "the same inputs or fingerprint");
+    jobs.load("next", fields.replace("17", "18").replace("42", "43"), "tue");
+    assertThat(jobs.rows()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ofTwoImportsThatRaceOnTwoNodesBothCommitOnlyWithoutAnOverlap(boolean overlap) {
+    jobs.create("");
+    TestNode other = new TestNode(jobs.loop, jobs.store);
+    jobs.prepare("one", "'inputs': [['/a', '/b']]", "mon");
+    jobs.prepare("two", "'inputs': [['/c', '%s']]".formatted(overlap ? "/b" : "/d"), "tue");
+    // It has checked its files against a table that has had none.
+    CompletableFuture<Void> pause = node.store.holdWrites("catalog/");
+    CompletableFuture<JsonNode> slow = node.start("POST one/commit", "");
+    jobs.loop.advance(3_000);
+
+    other.ask("POST two/commit");
+    pause.complete(null);
+
+    if (overlap) {
+      refused(() -> jobs.loop.await(slow), "/b");
+    } else {
+      jobs.loop.await(slow);
+    }
+    assertThat(jobs.rows()).isEqualTo(overlap ? 1 : 2);
+    assertThat(ask("'/a', '/c'").path("loaded")).hasToString(overlap ? "[1]" : "[0,1]");
+  }
+
+  @Test
+  void aTableThatAnImportMadeTakesMoreOnlyIfThePlanSaysHow() {
+    jobs.load("first", "'inputs': ['/a'], 'schema': " + SchemaParser.toJson(Jobs.SCHEMA), "mon");
+
+    refused(() -> jobs.load("silent", "", "tue"), "was made by import first");
+    refused(() -> jobs.load("old", "'new_files': true, 'inputs': ['/a']", "tue"), "/a");
+    jobs.load("new", "'new_files': true, 'inputs': ['/b']", "tue");
+    jobs.load("more", "'append': true", "wed");
+    assertThat(jobs.rows()).isEqualTo(3);
+  }
+
+  @Test
+  void anExplicitFalseGuardsAStreamingTable() {
+    jobs.create(STREAMS);
+    jobs.load("first", "'append': false", "mon");
+
+    refused(() -> jobs.load("again", "'append': false", "mon"), "has been loaded before");
+  }
+
+  @Test
+  void theLatestVersionOfAFileIsTheOneThatCounts() {
+    jobs.create("");
+    jobs.load("first", "'inputs': [[{'uri': '/a', 'size': 1}, {'uri': '/b', 'etag': 'x'}]]", "mon");
+    String now = "'/c', {'uri': '/a', 'size': 2}, {'uri': '/b', 'etag': 'x', 'modified_ms': 9}";
+    assertThat(ask(now).path("changed")).hasToString("[1]");
+
+    jobs.load("again", "'append': true, 'inputs': [{'uri': '/a', 'size': 2}]", "mon");
+
+    assertThat(ask(now).path("changed")).hasToString("[]");
+    assertThat(ask(now).path("loaded")).hasToString("[1,2]");
+  }
+
+  @Test
+  void anAbortedImportAndADroppedTableLeaveNothingToRemember() {
+    jobs.create("");
+    jobs.prepare("given-up", "'inputs': ['/a']", "mon");
+    node.ask("POST given-up/abort");
+    jobs.load("first", "'inputs': ['/a']", "mon");
+
+    node.table("DELETE");
+    jobs.create("");
+
+    jobs.load("second", "'inputs': ['/a']", "mon");
+    assertThat(jobs.rows()).isOne();
+  }
+
+  @Test
+  void manySmallImportsLeaveFewObjects() {
+    jobs.create("");
+    for (int i = 0; i < 20; i++) {
+      jobs.load("i" + i, "'inputs': ['/f%d']".formatted(i), "mon");
+    }
+    jobs.loop.advance(5_000);
+
+    assertThat(jobs.keys(".*/_loaded/.*")).hasSizeBetween(2, 5);
+    assertThat(ask("'/f0', '/f7', '/f19', '/f20'").path("loaded")).hasToString("[0,1,2]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"json, true", "json, false", "run, true", "run, false"})
+  void aDamagedRecordIsNotTakenForAnEmptyOne(String kind, boolean lost) {
+    jobs.create("");
+    jobs.load("first", "'inputs': ['/a']", "mon");
+    String key = jobs.keys(".*/_loaded/.*" + kind).getFirst();
+    byte[] bytes = jobs.store.get(key).join().orElseThrow().bytes().clone();
+    bytes[11] ^= 1;
+    (lost ? jobs.store.delete(List.of(key)) : jobs.store.put(key, Unpooled.wrappedBuffer(bytes)))
+        .join();
+
+    refused(() -> jobs.load("again", "'inputs': ['/a']", "mon"), key);
+    assertThat(jobs.rows()).isOne();
+  }
+
+  @Test
+  void theFilesThatThePreviousReleaseLoadedAreFoundThroughItsClaims() {
+    jobs.create(STREAMS);
+    jobs.load("first", "'inputs': [[{'file': {'uri': '/a', 'size': 1}}]]", "mon");
+    jobs.load("second", "'inputs': ['/b']", "mon");
+    jobs.prepare("given-up", "'inputs': ['/c']", "mon");
+    node.ask("POST given-up/abort");
+    jobs.prepare("next", "'inputs': ['/d']", "tue");
+    jobs.prepare("again", "'inputs': ['/b']", "tue");
+    jobs.loop.advance(5_000);
+    node.stop();
+    String headKey = "catalog/tables/fleet/history";
+    ObjectNode head =
+        Json.read(jobs.store.get(headKey).join().orElseThrow().bytes(), ObjectNode.class);
+    head.remove(Checksums.JSON_FIELD);
+    head.withObjectProperty("table").remove("imported");
+    jobs.store.put(headKey, Unpooled.wrappedBuffer(Json.write(head))).join();
+    jobs.store.delete(jobs.keys(".*/_loaded/.*")).join();
+    for (String id : List.of("first", "second", "given-up")) {
+      byte[] claim = Json.write(Map.of("format", 1, "id", id));
+      String key = "imports/loads/" + head.at("/table/uuid").asText() + "/" + id;
+      jobs.store.put(key, Unpooled.wrappedBuffer(claim)).join();
+    }
+
+    TestNode upgraded = new TestNode(jobs.loop, jobs.store);
+    refused(() -> upgraded.ask("POST again/commit"), "/b");
+    upgraded.ask("POST next/commit");
+
+    JsonNode files = json("{'files': ['/a', '/b', '/c', '/d']}");
+    assertThat(upgraded.ask("POST fleet.history/loaded-files", files).path("loaded"))
+        .hasToString("[0,1,3]");
+  }
+
+  private JsonNode ask(String files) {
+    return node.ask("POST fleet.history/loaded-files", json("{'files': [" + files + "]}"));
+  }
+}

@@ -1,0 +1,156 @@
+"""The same command, night after night: new files, and replacing a table or its partitions."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pytest
+
+import firth
+from dev_cluster import DevCluster, eventually
+
+
+def arrive(folder: Path, *numbers: int, day: str = "mon") -> None:
+    folder.mkdir(exist_ok=True)
+    for n in numbers:
+        (folder / f"{n}.csv").write_text(f"day,n\n{day},{n}\n")
+
+
+def numbers(cluster: DevCluster, table: str, rows: int = 0) -> list[int]:
+    return sorted(cluster.read(table, rows)["n"].to_pylist())
+
+
+def refusal(cluster: DevCluster, *arguments: str) -> str:
+    done = cluster.firth(*arguments, check=False)
+    assert done.returncode != 0, done.stdout
+    return done.stderr
+
+
+def test_a_folder_that_grows_is_loaded_once(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    landing = tmp_path / "landing"
+    nightly = "import", table, str(landing), "--new-files", "--schema=day string, n long"
+    arrive(landing, 0, 1)
+    cluster.firth(*nightly)
+    assert "no new files" in cluster.firth(*nightly).stdout
+
+    # A run that stopped is finished, and what has come since follows it.
+    arrive(landing, 2)
+    cluster.firth("import", "plan", table, *map(str, landing.iterdir()), *nightly[3:])
+    arrive(landing, 3)
+    assert "Resuming" in cluster.firth(*nightly).stderr
+    assert numbers(cluster, table) == [0, 1, 2, 3]
+
+    # One that another import has overtaken is given up. A link leads to the same file.
+    arrive(landing, 4, 5)
+    cluster.firth("import", "plan", *nightly[1:])
+    (tmp_path / "latest").symlink_to(landing)
+    cluster.firth("import", table, str(tmp_path / "latest/4.csv"), "--new-files")
+    assert "Aborted import" in cluster.firth(*nightly).stderr
+
+    arrive(landing, 6)
+    (landing / "0.csv").write_text("day,n\nmon,0\nmon,100\n")
+    assert "0.csv. To leave them out, give --skip-changed" in refusal(cluster, *nightly)
+    cluster.firth(*nightly, "--skip-changed")
+    assert numbers(cluster, table) == [*range(7)]
+
+
+def test_partitions_and_the_table_are_replaced(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    def night(name: str, option: str, **days: int) -> str:
+        for day, n in days.items():
+            arrive(tmp_path / name, n, day=day)
+        folder = str(tmp_path / name)
+        return cluster.firth("import", table, folder, option, "--partition-by=day").stdout
+
+    night("a", "--replace", mon=1, tue=2)
+    assert "in the place of 1" in night("b", "--replace-partitions", tue=3, wed=4)
+    assert numbers(cluster, table) == [1, 3, 4]
+    night("c", "--replace", thu=5)
+    assert cluster.polars(table).collect()["n"].to_list() == [5]
+
+    loaded = cluster.catalog().load_table(table)
+    before = loaded.scan(snapshot_id=loaded.snapshots()[0].snapshot_id).to_arrow()
+    assert sorted(before["n"].to_pylist()) == [1, 2]
+    other = "import", table, str(tmp_path / "c"), "--replace", "--partition-by=n"
+    assert "other partitions than --partition-by" in refusal(cluster, *other)
+
+
+def test_streamed_rows_are_replaced_only_on_request(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    cluster.firth("table", "create", table, "day string, n long", "--key=n", "--partition-by=day")
+    with firth.Client(cluster.url) as client:
+
+        def load(name: str, day: str, n: int, **plan: Any) -> firth.BulkImport:
+            bulk = client.bulk_import(f"{table}-{name}")
+            bulk.plan(table, [f"s3://lake/{name}"], **plan)
+            bulk.write(0, pa.table({"day": [day], "n": [n]}), cluster.filesystem())
+            return bulk
+
+        client.writer(table).write([{"day": "tue", "n": 1}]).result()
+        load("a", "mon", 2, new_files=True).commit()
+        assert numbers(cluster, table, 2) == [1, 2]
+        assert client.new_files(table, ["s3://lake/a", "s3://lake/b"]) == ["s3://lake/b"]
+        assert load("b", "mon", 3, replace="partitions").commit().replaced_rows == 1
+
+        backfill = load("c", "tue", 4, replace="partitions")
+        with pytest.raises(firth.FirthError, match=r"streamed into .*, in day=tue"):
+            backfill.commit()
+        assert backfill.status().activity == "failed"
+        assert numbers(cluster, table) == [1, 3]
+        backfill.commit(discard_streamed_rows=True)
+        assert numbers(cluster, table) == [3, 4]
+
+        client.writer(table).write([{"day": "tue", "n": 5}]).result()
+    assert numbers(cluster, table, 3) == [3, 4, 5]
+    arrive(tmp_path, 6)
+    whole = "import", table, str(tmp_path), "--replace"
+    assert "--discard-streamed-rows" in refusal(cluster, *whole)
+    cluster.firth(*whole, "--discard-streamed-rows")
+    assert numbers(cluster, table) == [6]
+
+
+def test_commands_that_race_load_each_file_once(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    cluster.firth("table", "create", table, "day string, n long", "--key=n")
+    arrive(tmp_path, 0, 1, 2)
+    plans = [
+        cluster.firth("import", "plan", table, *(str(tmp_path / f"{n}.csv") for n in files))
+        for files in ([0, 1], [1, 2])
+    ]
+
+    def finish(name: str) -> str:
+        cluster.firth("import", "work", name)
+        return cluster.firth("import", "commit", name, check=False).stderr
+
+    with ThreadPoolExecutor() as pool:
+        said = list(pool.map(finish, [plan.stdout.strip() for plan in plans]))
+    assert sorted("1.csv" in words for words in said) == [False, True]
+    cluster.firth("import", table, str(tmp_path), "--new-files")
+    assert numbers(cluster, table) == [0, 1, 2]
+
+
+def test_the_status_says_why_an_import_stopped(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    cluster.firth("table", "create", table, "day string, n long")
+    arrive(tmp_path, 0)
+    (tmp_path / "1.csv").write_text("day,n\n" + "mon,1\n" * 300_000 + "mon,many\n")
+    plan = "import", "plan", table, str(tmp_path), "--parts=2", "--no-split", "--id", table
+    cluster.firth(*plan)
+    refusal(cluster, "import", "work", table, "--workers=1")
+
+    def failed() -> str | None:
+        text = cluster.firth("import", "status", table).stdout
+        return text if "It has failed, 50% done" in text else None
+
+    assert "1.csv, line 300002" in eventually(failed, "the failure to show", limit_s=10)
+    assert "after 1 of 2 parts" in cluster.firth("import", "abort", table).stdout
+    listed = json.loads(cluster.firth("import", "list", "--json").stdout)["imports"]
+    assert [one["progress"] for one in listed if one["id"] == table] == [0.5]
