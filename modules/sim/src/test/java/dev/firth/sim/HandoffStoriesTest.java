@@ -292,12 +292,14 @@ class HandoffStoriesTest {
     story.end();
   }
 
-  /** For a segment of one table, whose index holds its UUID, name, time and length of rows. */
+  /**
+   * For a segment of one table, whose index holds its UUID, name, round, time and length of rows.
+   */
   private static int endOfRows(byte[] segment) {
     ByteBuffer in = ByteBuffer.wrap(segment);
     int indexBytes = in.getInt(16);
     int nameAt = Segment.HEADER_BYTES + 2 * Long.BYTES;
-    int rowBytes = in.getInt(nameAt + Short.BYTES + in.getShort(nameAt) + Long.BYTES);
+    int rowBytes = in.getInt(nameAt + Short.BYTES + in.getShort(nameAt) + 3 * Long.BYTES);
     assertThat(rowBytes).isPositive();
     return Segment.HEADER_BYTES + indexBytes + rowBytes;
   }
