@@ -77,6 +77,10 @@ paths:
           in: query
           description: If the table of this name has another UUID, the answer is 404.
           schema: { type: string, format: uuid }
+        - name: compare
+          in: query
+          description: Writes nothing. The answer is a duplicate, 422 for other rows, or 404 for a new ID.
+          schema: { type: boolean, default: false }
       requestBody:
         required: true
         content:
@@ -118,6 +122,7 @@ paths:
     post:
       operationId: written
       summary: Which write IDs one bucket has durably accepted
+      description: An ID may have been used for other rows. To compare them, send the write with `compare=true`.
       requestBody:
         required: true
         content:

@@ -4,9 +4,11 @@ import os
 import signal
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 from pyarrow import fs
 
+import firth
 from dev_cluster import DevCluster, await_exit, dev_cluster, eventually
 from test_damage import create, damage, get, put, write
 
@@ -25,6 +27,9 @@ def acknowledge(cluster: DevCluster, write_id: str) -> None:
 def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how: int) -> None:
     with dev_cluster(tmp_path, nodes=1) as cluster:
         create(cluster, "test.kept")
+        client = firth.Client(cluster.url)
+        client.create_table("test.lost", pa.schema({"robot": pa.string()}), key="robot")
+        writer = client.writer("test.lost")
         for number in range(3):
             acknowledge(cluster, f"w:{number}")
         node = cluster.nodes[0]
@@ -34,6 +39,7 @@ def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how
         backup = {key: get(cluster, key) for key in keys(cluster)}
         with cluster.serving(node.name, port):
             acknowledge(cluster, "w:3")
+            writer.write({"robot": "r"}).result()
 
         for key in keys(cluster):
             cluster.filesystem().delete_file(f"{cluster.store['bucket']}/{key}")
@@ -47,3 +53,8 @@ def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how
                 assert write(cluster, "test.kept", f"w:{number}")[1]["parts"][0]["duplicate"]
             assert cluster.read("test.kept", 4).num_rows == 4
             assert not damage(cluster)
+            writer.write({"robot": "r"})
+            with pytest.raises(firth.FirthError, match="gone back to an older copy"):
+                writer.flush()
+            writer.write({"robot": "r"})
+            client.close()

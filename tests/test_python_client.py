@@ -109,6 +109,44 @@ def test_a_restarted_robot_resumes_its_spool(client: firth.Client, table: str) -
     assert after.next_id() != before.next_id()
 
 
+def test_written_compares_rows_and_writes_nothing(
+    cluster: DevCluster, client: firth.Client, table: str
+) -> None:
+    client.create_table(table, EVENTS, key="robot")
+    writer = client.writer(table)
+    for n in range(3):
+        writer.write({"robot": "r", "n": n}, id=f"r:{n}")
+    writer.flush()
+    spool = {
+        "r:0": pa.table({"n": [0], "robot": ["r"]}),
+        "r:1": {"robot": "r", "n": 101},
+        "r:2": [{"robot": "r", "n": 2}],
+        "r:3": {"robot": "r", "n": 3},
+    }
+
+    assert writer.written("r", spool) == [True, False, True, False]
+
+    writer.wait_visible(writer.write({"robot": "r", "n": 4}))
+    writer.flush()
+    assert sorted(cluster.read(table, 0)["n"].to_pylist()) == [0, 1, 2, 4]
+
+
+def test_of_two_writes_in_flight_under_one_id_the_first_counts(
+    client: firth.Client, table: str
+) -> None:
+    client.create_table(table, EVENTS, key="robot")
+    writer = client.writer(table)
+    writer.write([{"robot": f"r{n}", "n": n} for n in range(50)])
+
+    first, same, other = (writer.write({"robot": "r", "n": n}, id="r:1") for n in (1, 1, 2))
+
+    assert (first.result().duplicate_rows, same.result().duplicate_rows) == (0, 1)
+    with pytest.raises(firth.FirthError, match="A write failed") as failure:
+        writer.flush()
+    assert failure.value.code == "id_reused"
+    assert other.exception() is not None
+
+
 def test_a_new_column_is_picked_up(cluster: DevCluster, client: firth.Client, table: str) -> None:
     client.create_table(table, EVENTS, key="robot")
     writer = client.writer(table)

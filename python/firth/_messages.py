@@ -24,6 +24,8 @@ class Form(NamedTuple):
     checksum: int
     # Whether the batch will be given up if it is outdated, and not be converted again.
     final: bool
+    # Whether the batch is only to be compared with the rows that the table has under its ID.
+    compare_only: bool = False
 
 
 def opening(table: str, uuid: str, form: Form) -> bytes:
@@ -37,7 +39,8 @@ def new_schema(uuid: str, form: Form) -> bytes:
 
 def _header(uuid: str, form: Form) -> bytes:
     message = pa.ipc.read_message(form.schema.serialize()).metadata.to_pybytes()
-    note = f"{uuid} {form.revision}.{form.checksum}{' final' if form.final else ''}"
+    note = f"{uuid} {form.revision}.{form.checksum}"
+    note += " final" * form.final + " compare" * form.compare_only
     return _field(_HEADER, message) + _field(_METADATA, note.encode())
 
 

@@ -64,6 +64,7 @@ class Pipeline:
         self._last_trouble = "no answer"
         self._rows_by_bucket: Counter[int] = Counter()
         self._epochs: dict[int, int] = {}
+        self._end_offsets: dict[int, int] = {}
         self._may_move = False
         self._thread = threading.Thread(target=self._run, name="firth-pipeline", daemon=True)
         self._thread.start()
@@ -248,7 +249,23 @@ class Pipeline:
         self._failures = 0
         self._silences.clear()
         write = self._sent.popleft()
-        write.end(Receipt(write.id, parts))
+        write.end(self._went_back(parts) or Receipt(write.id, parts))
+
+    def _went_back(self, parts: tuple[Part, ...]) -> FirthError | None:
+        """A writer's offsets rise in each bucket, so a lower one shows that rows are gone."""
+        failure = None
+        for part in parts:
+            if part.duplicate or part.offset is None:
+                continue
+            if part.offset < (reached := self._end_offsets.get(part.bucket, 0)):
+                failure = FirthError(
+                    "conflict",
+                    f"It was written, but at offset {part.offset} of bucket {part.bucket}, where"
+                    f" earlier writes had reached {reached}. The cluster has gone back to an older"
+                    " copy of its store. Send the writes since that copy again under their IDs",
+                )
+            self._end_offsets[part.bucket] = part.offset + part.rows
+        return failure
 
     def _watch(self) -> None:
         now = time.monotonic()

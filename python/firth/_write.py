@@ -24,6 +24,7 @@ class Write:
     # How often the caller had heard that writes were given up, when it made this one.
     gaps_known: int
     end: Callable[[Receipt | FirthError], None]
+    compare_only: bool = False
     submitted_at: float = field(default_factory=time.monotonic)
     # Whether a try has gone unanswered, or may have been taken in part.
     in_doubt: bool = False
@@ -35,7 +36,8 @@ class Write:
 
     @property
     def form(self) -> Form:
-        return Form(self.batch.schema, self.revision, self.checksum, final=self.misfit is not None)
+        final = self.misfit is not None
+        return Form(self.batch.schema, self.revision, self.checksum, final, self.compare_only)
 
     def may_be_misjudged(self, code: str) -> bool:
         """Whether a refusal with this code may hold only for this conversion of its dicts."""

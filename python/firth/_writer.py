@@ -5,7 +5,7 @@ import os
 import secrets
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any, Self
@@ -82,7 +82,9 @@ class Writer:
         the future must not block.
         """
         self._require_own_process()
-        write_id = self.next_id() if id is None else id
+        return self._send(self.next_id() if id is None else id, rows, compare_only=False)
+
+    def _send(self, write_id: str, rows: Rows, compare_only: bool) -> Future[Receipt]:
         if not 0 < len(write_id.encode()) <= _ID_BYTES:
             code = "too_large" if write_id else "invalid"
             raise FirthError(code, f"A write ID takes 1 to {_ID_BYTES} bytes")
@@ -96,14 +98,29 @@ class Writer:
         if table.num_rows == 0:
             result.set_result(Receipt(write_id, ()))
         else:
-            self._submit(write_id, table, converter, kept, result)
+            self._submit(write_id, table, converter, kept, result, compare_only)
         return result
 
-    def written(self, key: Any, ids: Sequence[str]) -> list[bool]:
-        """Which of these IDs, all of writes that hold this key, are durable; in the order given."""
+    def written(self, key: Any, ids: Mapping[str, Rows] | Sequence[str]) -> list[bool]:
+        """Which of these writes, which all hold this key, are durable; in the order given.
+
+        Given rows by their IDs, it sends those under used IDs to be compared, and writes nothing.
+        Given only IDs, it says whether each has been used, perhaps for other rows.
+        """
+        used = self._used(key, list(ids))
+        if not isinstance(ids, Mapping):
+            return used
+        self._require_free_to_wait()
+        comparisons = [
+            self._send(write_id, rows, compare_only=True) if is_used else None
+            for (write_id, rows), is_used in zip(ids.items(), used, strict=True)
+        ]
+        return [comparison is not None and _is_duplicate(comparison) for comparison in comparisons]
+
+    def _used(self, key: Any, ids: list[str]) -> list[bool]:
         answers: list[bool] = []
         for start in range(0, len(ids), _IDS_PER_REQUEST):
-            body = {"key": _spelled(key), "ids": list(ids[start : start + _IDS_PER_REQUEST])}
+            body = {"key": _spelled(key), "ids": ids[start : start + _IDS_PER_REQUEST]}
             answer = self._table.cluster.call("POST", f"{self._table.path}/written", body)
             answers += answer["written"]
         return answers
@@ -211,6 +228,7 @@ class Writer:
         converter: DictConverter | None,
         dicts: KeptDicts | None,
         result: Future[Receipt],
+        compare_only: bool,
     ) -> None:
         batches = table.combine_chunks().to_batches()
         row_bytes = sum(map(pa.ipc.get_record_batch_size, batches))
@@ -233,20 +251,24 @@ class Writer:
                 raise RuntimeError("The writer is closed")
             self._bytes += size
             pending = Pending(write_id, result)
-            end = functools.partial(self._end, pending, size)
+            end = functools.partial(self._end, pending, size, compare_only)
             self._pipeline.submit(
-                Write(write_id, batch, row_bytes, revision, checksum, dicts, gaps, end)
+                Write(
+                    write_id, batch, row_bytes, revision, checksum, dicts, gaps, end, compare_only
+                )
             )
             if self._closed and not pending.ended:
                 # A signal handler closed the writer just before the write was handed over.
                 raise RuntimeError("The writer is closed")
             self._last = pending
 
-    def _end(self, write: Pending, size: int, outcome: Receipt | FirthError) -> None:
+    def _end(
+        self, write: Pending, size: int, compare_only: bool, outcome: Receipt | FirthError
+    ) -> None:
         with self._room:
             self._bytes -= size
             write.ended = True
-            if isinstance(outcome, FirthError):
+            if isinstance(outcome, FirthError) and not compare_only:
                 outcome = FirthError(outcome.code, f"Write {write.id}: {outcome}", outcome.retry)
                 self._failures.count += 1
                 self._failures.first = self._failures.first or outcome
@@ -256,6 +278,15 @@ class Writer:
         with self._room:
             write.told = True
             self._room.notify_all()
+
+
+def _is_duplicate(comparison: Future[Receipt]) -> bool:
+    try:
+        return comparison.result().duplicate_rows > 0
+    except FirthError as error:
+        if error.code in ("id_reused", "conflict", "not_found", "invalid"):
+            return False
+        raise
 
 
 def _spelled(key: Any) -> str:

@@ -12,10 +12,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has a write that was refused for its ID compared as its first try may have been stored. Owners
- * have only a checksum of that, and cannot restore what this client has rounded to a float. Nothing
+ * have only a digest of that, and cannot restore what this client has rounded to a float. Nothing
  * that is sent from here can add rows.
  */
 final class OtherForms {
@@ -30,6 +31,29 @@ final class OtherForms {
     this.api = api;
     this.outbox = outbox;
     this.id = id;
+  }
+
+  /** Whether the table has these rows under the ID, in any form. It fails if it cannot ask. */
+  CompletableFuture<Boolean> isWritten(Rows rows) {
+    Comparison plain = send(rows);
+    return plain
+        .result
+        .thenCompose(
+            acks -> {
+              Answer.Refusal refusal = plain.refusal;
+              if (refusal == null
+                  || refusal.code() == ErrorCode.STALE_REVISION
+                  || refusal.code().isMisfit()) {
+                return completedFuture(acks);
+              } else if (refusal.code() != ErrorCode.ID_REUSED
+                  && refusal.code() != ErrorCode.CONFLICT) {
+                throw new FirthException(refusal.code(), "Write " + id + ": " + refusal.message());
+              }
+              return rows.source() instanceof RowsBuilder.Values values
+                  ? compare(rows, values, refusal.code())
+                  : completedFuture(acks);
+            })
+        .thenApply(acks -> !acks.isEmpty());
   }
 
   /** Gives the acks if the write is a duplicate after all, and else none. It does not block. */
@@ -67,6 +91,7 @@ final class OtherForms {
       if (rows.layout().schemaId() != last.layout().schemaId()
           || !rows.parts().equals(last.parts())) {
         return send(rows)
+            .result
             .thenComposeAsync(
                 acks -> acks.isEmpty() ? tryEach(forms, rows) : completedFuture(acks),
                 TableCache.REFRESHER);
@@ -75,12 +100,12 @@ final class OtherForms {
     return completedFuture(List.of());
   }
 
-  private CompletableFuture<List<Answer.Ack>> send(Rows rows) {
+  private Comparison send(Rows rows) {
     Comparison comparison = new Comparison();
     Write write = new RowsSplitter(table, api, () -> rows, this::ownRoute).newWrite(id, comparison);
     write.onlyAsRepeat(rows.layout().revision());
     outbox.submitBeside(write);
-    return comparison.result;
+    return comparison;
   }
 
   /** On the bucket's usual route, a part would queue behind the write that waits for it. */
@@ -93,6 +118,7 @@ final class OtherForms {
 
   private static final class Comparison implements Write.Listener {
     final CompletableFuture<List<Answer.Ack>> result = new CompletableFuture<>();
+    volatile Answer.@Nullable Refusal refusal;
 
     @Override
     public void acknowledged(Write write, List<Answer.Ack> acks) {
@@ -101,6 +127,7 @@ final class OtherForms {
 
     @Override
     public void refused(Write write, Answer.Refusal refusal) {
+      this.refusal = refusal;
       result.complete(List.of());
     }
   }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a client's callers hand writes to its I/O thread, and wait for room or for the end. */
 final class Outbox {
+  final OffsetWatch offsets = new OffsetWatch();
+
   private final Session session;
   private final long maxBytes;
 
@@ -83,7 +85,10 @@ final class Outbox {
   }
 
   /** Sends a write that only serves one which has been submitted, and so takes no room. */
-  void submitBeside(Write write) {
+  synchronized void submitBeside(Write write) {
+    if (disconnected) {
+      throw new IllegalStateException("The client is closed");
+    }
     session.submit(write);
   }
 

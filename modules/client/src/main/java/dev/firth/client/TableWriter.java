@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableWriter {
   private static final int IDS_PER_REQUEST = 1000;
+  private static final int COMPARED_AT_ONCE = 64;
   private static final long POLL_MS = 200;
 
   private final KnownTable table;
@@ -99,7 +100,32 @@ public final class TableWriter {
     return write(id, rows);
   }
 
-  /** Which of these IDs, all of writes that hold this key, are durable; in the order given. */
+  /**
+   * Which of these writes, which all hold this key, are durable with these very rows; in the map's
+   * order. The rows under used IDs are sent to be compared, and nothing is written.
+   */
+  public List<Boolean> written(Object key, Map<String, Rows> writes) {
+    List<Map.Entry<String, Rows>> all = List.copyOf(writes.entrySet());
+    all.forEach(write -> requireOwn(write.getValue()));
+    List<Boolean> used = written(key, all.stream().map(Map.Entry::getKey).toList());
+    List<CompletableFuture<Boolean>> same = new ArrayList<>(all.size());
+    for (int i = 0; i < all.size(); i++) {
+      if (i >= COMPARED_AT_ONCE) {
+        Waits.result(same.get(i - COMPARED_AT_ONCE));
+      }
+      Rows rows = all.get(i).getValue();
+      same.add(
+          used.get(i) && !rows.parts().isEmpty()
+              ? new OtherForms(table, api, outbox, all.get(i).getKey()).isWritten(rows)
+              : CompletableFuture.completedFuture(false));
+    }
+    return same.stream().map(Waits::result).toList();
+  }
+
+  /**
+   * Which of these IDs, all of writes that hold this key, have been used by a durable write; in the
+   * order given. That write may have had other rows: see {@link #written(Object, Map)}.
+   */
   public List<Boolean> written(Object key, List<String> ids) {
     try {
       return written(layout(), key, ids);
@@ -148,11 +174,16 @@ public final class TableWriter {
     return write.parts().stream().allMatch(part -> part.offset() < committed[part.bucket()]);
   }
 
-  private CompletableFuture<WriteResult> submit(String id, Rows rows) {
-    Frames.checkIdOfWrite(id);
+  private void requireOwn(Rows rows) {
     if (!rows.layout().table().equals(table.route(0).table())) {
       throw new IllegalArgumentException("The rows were encoded for another table");
-    } else if (rows.parts().isEmpty()) {
+    }
+  }
+
+  private CompletableFuture<WriteResult> submit(String id, Rows rows) {
+    Frames.checkIdOfWrite(id);
+    requireOwn(rows);
+    if (rows.parts().isEmpty()) {
       return CompletableFuture.completedFuture(new WriteResult(id, List.of()));
     }
     Ending ending = new Ending(rows);
@@ -224,6 +255,11 @@ public final class TableWriter {
 
     @Override
     public void acknowledged(Write write, List<Answer.Ack> acks) {
+      Answer.Refusal wentBack = outbox.offsets.check(table, write.number(), acks);
+      if (wentBack != null) {
+        refused(write, wentBack);
+        return;
+      }
       outbox.ended(write, null);
       result.complete(new WriteResult(write.id(), acks));
     }

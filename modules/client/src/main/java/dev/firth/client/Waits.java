@@ -2,6 +2,8 @@ package dev.firth.client;
 
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Blocking, for an API that has no checked exceptions. */
 final class Waits {
@@ -16,6 +18,15 @@ final class Waits {
       wait.run();
     } catch (InterruptedException e) {
       throw interrupted(e);
+    }
+  }
+
+  /** The future's value. Its failure is thrown as it is. */
+  static <T> T result(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
   }
 

@@ -36,6 +36,9 @@ final class FakeCluster implements AutoCloseable {
   private final Set<Long> taken = new HashSet<>();
   private final List<List<String>> logs = new ArrayList<>();
 
+  /** Where each write of a bucket begins, and then where the last ends. */
+  private final List<List<Integer>> offsets = new ArrayList<>();
+
   FakeCluster(int nodeCount) throws IOException {
     for (int i = 0; i < nodeCount; i++) {
       nodes.add(new FakeNode(this));
@@ -43,6 +46,7 @@ final class FakeCluster implements AutoCloseable {
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
       owners.set(bucket, bucket % nodeCount);
       logs.add(new ArrayList<>());
+      offsets.add(new ArrayList<>(List.of(0)));
     }
   }
 
@@ -59,6 +63,12 @@ final class FakeCluster implements AutoCloseable {
     return List.copyOf(logs.get(bucket));
   }
 
+  /** Forgets every write, as a restore would. */
+  synchronized void goBack() {
+    logs.forEach(List::clear);
+    offsets.forEach(starts -> starts.subList(1, starts.size()).clear());
+  }
+
   synchronized Answer accept(Share share) {
     List<String> log = logs.get(share.bucket());
     ErrorCode refusal =
@@ -70,11 +80,18 @@ final class FakeCluster implements AutoCloseable {
       return new Answer.Refusal(ErrorCode.OUT_OF_ORDER, "too early");
     } else if (!duplicate) {
       log.add(share.id());
+      List<Integer> starts = offsets.get(share.bucket());
+      starts.add(starts.get(starts.size() - 1) + share.rowCount());
     }
     taken.add(share.place().ticket());
     int bucket = share.bucket();
     return new Answer.Ack(
-        bucket, 1, log.indexOf(share.id()), share.rowCount(), duplicate, owner(bucket).url);
+        bucket,
+        1,
+        offsets.get(bucket).get(log.indexOf(share.id())),
+        share.rowCount(),
+        duplicate,
+        owner(bucket).url);
   }
 
   Answer ask(Ask ask) {

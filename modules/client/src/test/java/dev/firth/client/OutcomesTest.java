@@ -45,6 +45,22 @@ class OutcomesTest {
   }
 
   @Test
+  void aClusterThatHasGoneBackIsReportedOnce() {
+    try (FirthClient client = FirthClient.connect(cluster.settings())) {
+      TableWriter table = client.table(TABLE);
+      List<Object> rows = List.of(Map.of("robot", "r"));
+      table.write("r:1", rows).join();
+      table.write("r:2", rows).join();
+      table.write("r:1", rows).join();
+      cluster.goBack();
+
+      assertThatThrownBy(table.write("r:3", rows)::join).hasMessageContaining("gone back");
+      assertThatThrownBy(client::flush).hasMessageContaining("gone back");
+      table.write("r:1", rows).join();
+    }
+  }
+
+  @Test
   void aCursorIsReadOnceThoughTheSchemaIsLookedUpAgain() {
     try (FirthClient client = FirthClient.connect(cluster.settings())) {
       TableWriter table = client.table(TABLE);

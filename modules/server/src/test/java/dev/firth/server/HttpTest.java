@@ -150,6 +150,23 @@ class HttpTest {
   }
 
   @Test
+  void comparesAWriteWithoutTakingIt() throws Exception {
+    cluster.write(0, table, "r:1", row("r", 1));
+
+    assertThat(compare("r:1", row("r", 1))).isEqualTo(200);
+    assertThat(compare("r:1", row("r", 2))).isEqualTo(422);
+    assertThat(compare("r:2", row("r", 2))).isEqualTo(404);
+    assertThat(cluster.write(0, table, "r:2", row("r", 3)).text()).contains("\"offset\":1");
+  }
+
+  private int compare(String id, String body) throws Exception {
+    String path = "/api/tables/" + table + "/writes?compare=true";
+    return cluster
+        .send(1, "POST", path, body, "Idempotency-Key", id, "Content-Type", "application/x-ndjson")
+        .status();
+  }
+
+  @Test
   void refusesWhatIsNoWrite() throws Exception {
     String body = row("r", 1);
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.client.ClientSettings;
 import dev.firth.client.FirthClient;
+import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
 import dev.firth.client.Trust;
 import dev.firth.client.WriteResult;
@@ -19,6 +20,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -143,6 +145,20 @@ class JavaClientTest {
         .containsExactlyElementsOf(written.parts().stream().map(Answer.Ack::rows).toList());
     assertThat(written.parts().stream().mapToInt(Answer.Ack::rows).sum()).isEqualTo(200);
     assertThat(table.written(5, List.of("gateway:1", "gateway:2"))).containsExactly(true, false);
+  }
+
+  @Test
+  void writtenComparesRowsAndWritesNothing() {
+    TableWriter table = create("compared", "k int, n int", "k", 8);
+    table.write("5:0", List.of(Map.of("k", 5, "n", 0))).join();
+    table.write("5:1", List.of(Map.of("k", 5, "n", -1))).join();
+    Map<String, Rows> spool = new LinkedHashMap<>();
+    for (int n = 0; n < 3; n++) {
+      spool.put("5:" + n, table.encode(List.of(Map.of("k", 5, "n", n))));
+    }
+
+    assertThat(table.written(5, spool)).containsExactly(true, false, false);
+    assertThat(table.written(5, List.of("5:1", "5:2"))).containsExactly(true, false);
   }
 
   @Test

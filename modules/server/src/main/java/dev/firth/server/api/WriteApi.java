@@ -112,6 +112,14 @@ public final class WriteApi implements Router.Upload {
         .thenApply(receipt -> ApiResponse.json(receipt.httpStatus(), receipt));
   }
 
+  private static boolean isComparison(ApiRequest request) {
+    return switch (request.query().getOrDefault("compare", "false")) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw new FirthException(ErrorCode.INVALID, "'compare' must be true or false");
+    };
+  }
+
   private static String idOf(@Nullable String header) {
     if (header == null) {
       throw new FirthException(
@@ -148,6 +156,9 @@ public final class WriteApi implements Router.Upload {
     private final BooleanSupplier abandoned;
     private final boolean isJson;
 
+    /** Whether the rows are only to be compared with those that the table has under the ID. */
+    private final boolean compareOnly;
+
     /** Buckets that this request has added its rows to, each with how many the table then had. */
     private final List<Added> added = new ArrayList<>(0);
 
@@ -160,6 +171,7 @@ public final class WriteApi implements Router.Upload {
       this.io = io;
       table = TableName.parse(request.path().getFirst());
       uuid = request.query().get("tableUuid");
+      compareOnly = isComparison(request);
       abandoned = request.abandoned();
       body = request.body();
       parser = parserFor(request);
@@ -219,7 +231,8 @@ public final class WriteApi implements Router.Upload {
       if (abandoned.getAsBoolean()) {
         throw new FirthException(ErrorCode.UNAVAILABLE, "The client has hung up");
       }
-      return submit(() -> convert(target), null)
+      return submit(
+              () -> convert(target), compareOnly ? Receipt.refused(id, Write.unused(id)) : null)
           .thenCompose(
               receipt ->
                   MAY_BE_STALE.stream().anyMatch(receipt::isRefused)
@@ -260,7 +273,8 @@ public final class WriteApi implements Router.Upload {
     }
 
     private Write convert(Target target) {
-      return Write.checked(target, id, parser.apply(target.schema(), body), caller);
+      Write write = Write.checked(target, id, parser.apply(target.schema(), body), caller);
+      return compareOnly ? write.as(Basis.Claim.REPEAT) : write;
     }
 
     /** {@code ifNew} stands for the answer if all the owners turn the write back. */

@@ -38,6 +38,7 @@ final class Conversions {
   private final int madeFor;
   private final int checksum;
   private final boolean isFinal;
+  private final boolean compareOnly;
   private BatchReader reader;
 
   Conversions(BatchReader reader, Notes.Meant meant, Intake intake, Inbox inbox, Executor home) {
@@ -45,6 +46,7 @@ final class Conversions {
     this.madeFor = meant.revision();
     this.checksum = meant.checksum();
     this.isFinal = meant.isFinal();
+    this.compareOnly = meant.compareOnly();
     this.intake = intake;
     this.inbox = inbox;
     this.home = home;
@@ -94,10 +96,11 @@ final class Conversions {
     return intake
         .convert(data.body().remaining(), () -> current.read(id, data), home)
         .thenApply(
-            write ->
-                outdated() == null
-                    ? new Converted(write, null)
-                    : new Converted(write.as(Basis.Claim.REPEAT), outdated()))
+            write -> {
+              FirthException ifNew =
+                  outdated() == null && compareOnly ? Write.unused(id) : outdated();
+              return new Converted(ifNew == null ? write : write.as(Basis.Claim.REPEAT), ifNew);
+            })
         .exceptionallyCompose(
             error ->
                 Refusals.of(error).code().isMisfit()

@@ -10,6 +10,8 @@ import dev.firth.wire.Timeouts;
 import io.netty.util.concurrent.EventExecutor;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -42,20 +44,27 @@ final class Notes {
    *
    * @param checksum that of the revision's schema, which may follow it after a dot, or 0
    * @param isFinal whether the sender gives up a batch that is outdated, as it cannot convert it
+   * @param compareOnly whether batches are taken only as duplicates
    */
-  record Meant(String uuid, int revision, int checksum, boolean isFinal) {
-    static final Meant ANY = new Meant("", 0, 0, false);
+  record Meant(String uuid, int revision, int checksum, boolean isFinal, boolean compareOnly) {
+    static final Meant ANY = new Meant("", 0, 0, false, false);
 
     static Meant parse(ByteBuffer metadata) {
-      String[] words = StandardCharsets.UTF_8.decode(metadata).toString().split(" ", 3);
-      if (words.length == 3 && !words[2].equals("final")) {
-        throw new FirthException(ErrorCode.INVALID, "Only 'final' may follow a schema's revision");
+      String[] words = StandardCharsets.UTF_8.decode(metadata).toString().split(" ", -1);
+      List<String> flags = Arrays.stream(words).skip(2).toList();
+      if (!List.of("final", "compare").containsAll(flags)) {
+        throw new FirthException(
+            ErrorCode.INVALID, "Only 'final' and 'compare' may follow a schema's revision");
       }
       try {
         String[] numbers = (words.length == 1 ? "0" : words[1]).split("\\.", 2);
         int checksum = numbers.length == 1 ? 0 : Integer.parseUnsignedInt(numbers[1]);
         return new Meant(
-            words[0], Integer.parseUnsignedInt(numbers[0]), checksum, words.length == 3);
+            words[0],
+            Integer.parseUnsignedInt(numbers[0]),
+            checksum,
+            flags.contains("final"),
+            flags.contains("compare"));
       } catch (NumberFormatException e) {
         throw new FirthException(ErrorCode.INVALID, "A schema's revision must be a number", e);
       }

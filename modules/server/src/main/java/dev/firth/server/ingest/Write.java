@@ -36,6 +36,11 @@ public record Write(
     return new Write(target, id, parts, bytes);
   }
 
+  /** The answer to a write that was only to be compared, and whose ID is new. */
+  public static FirthException unused(String id) {
+    return new FirthException(ErrorCode.NOT_FOUND, "No write has the ID '" + id + "'");
+  }
+
   public static void requireSize(long bytes) {
     if (bytes > Limits.WRITE_BYTES) {
       throw new FirthException(

@@ -18,6 +18,7 @@ import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -33,6 +34,7 @@ class StreamOrderTest {
   private static final Answer FINAL = new Answer.Refusal(ErrorCode.ID_REUSED, "");
 
   private final StreamOrder order = new StreamOrder();
+  private final Map<String, StreamOrder.Entry> entries = new HashMap<>();
   private final Target target = target();
 
   @Test
@@ -89,10 +91,21 @@ class StreamOrderTest {
     assertThat(shares("b", 0).getFirst().place().afterTicket()).isEqualTo(repeat.ticket());
   }
 
+  @Test
+  void aRepeatOfAWriteInFlightGoesBehindIt() {
+    Place first = shares("a", 0).getFirst().place();
+    Place repeat = shares("a", 0).getFirst().place();
+
+    assertThat(repeat.ticket()).isNotEqualTo(first.ticket());
+    assertThat(repeat.afterTicket()).isEqualTo(first.ticket());
+  }
+
   private List<Share> shares(String id, Integer... buckets) {
     List<BucketRows> parts =
         Arrays.stream(buckets).map(b -> new BucketRows(b, 1, ByteBuffer.allocate(0))).toList();
-    return order.send(new Write(target, id, parts, 0));
+    StreamOrder.Sent sent = order.send(new Write(target, id, parts, 0));
+    entries.put(id, sent.entry());
+    return sent.shares();
   }
 
   /** Gives each share's {@code after}, or a dash. */
@@ -104,7 +117,11 @@ class StreamOrderTest {
   }
 
   private void answer(String id, List<Integer> buckets, Answer... answers) {
-    order.answered(id, buckets, List.of(answers), Receipt.of(id, List.of(answers)).asksForRetry());
+    order.answered(
+        entries.get(id),
+        buckets,
+        List.of(answers),
+        Receipt.of(id, List.of(answers)).asksForRetry());
   }
 
   private static Target target() {
