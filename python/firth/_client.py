@@ -9,6 +9,7 @@ import pyarrow as pa
 from firth._catalog import NAMESPACES, split, table_path, tables_path
 from firth._cluster import Cluster
 from firth._errors import FirthError
+from firth._ids import DEFAULT_NAME
 from firth._imports import BulkImport, new_files
 from firth._schemas import to_iceberg
 from firth._table import Table
@@ -75,7 +76,7 @@ class Client:
         self._cluster.call("DELETE", f"{path}?purgeRequested=true&tableUuid={uuid}")
 
     def writer(
-        self, table: str, *, name: str = "python", max_in_flight_bytes: int = 64 << 20
+        self, table: str, *, name: str = DEFAULT_NAME, max_in_flight_bytes: int = 64 << 20
     ) -> Writer:
         """A new writer, which is closed with the client.
 

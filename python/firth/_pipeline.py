@@ -7,6 +7,7 @@ from collections import Counter, deque
 from typing import Any
 
 from firth._errors import FirthError, from_json, unavailable
+from firth._ids import WriteIds
 from firth._outcomes import Outcomes
 from firth._receipt import Part, Receipt
 from firth._repeats import Repeats
@@ -34,7 +35,8 @@ class Pipeline:
     leaves only a node that is silent.
     """
 
-    def __init__(self, table: Table, outcomes: Outcomes) -> None:
+    def __init__(self, table: Table, outcomes: Outcomes, ids: WriteIds) -> None:
+        self._ids = ids
         self._table = table
         self._outcomes = outcomes
         self._repeats = Repeats(table)
@@ -62,7 +64,6 @@ class Pipeline:
         self._granted = 0
         self._failures = 0
         self._last_trouble = "no answer"
-        self._rows_by_bucket: Counter[int] = Counter()
         self._epochs: dict[int, int] = {}
         self._end_offsets: dict[int, int] = {}
         self._may_move = False
@@ -240,8 +241,8 @@ class Pipeline:
             Part(p["bucket"], p["epoch"], p.get("offset"), p["rows"], p["duplicate"])
             for p in answer["parts"]
         )
+        self._ids.acknowledged(parts)
         for part in parts:
-            self._rows_by_bucket[part.bucket] += part.rows
             is_news = self._epochs.get(part.bucket) != part.epoch
             self._may_move |= is_news and (part.bucket in self._epochs or not self._epochs)
             self._epochs[part.bucket] = part.epoch
@@ -287,7 +288,7 @@ class Pipeline:
                 self._recover(unavailable(f"{url} did not answer in time"))
         elif self._may_move:
             self._may_move = False
-            if self._table.best_node(self._rows_by_bucket, ask=False, current=url) != url:
+            if self._table.best_node(self._ids.rows_by_bucket, ask=False, current=url) != url:
                 self._rewind()
 
     def _send(self) -> None:
@@ -312,7 +313,7 @@ class Pipeline:
     def _preferred_node(self) -> str | None:
         """Any node will pass writes on, so a failed search for the best must not hold them up."""
         try:
-            return self._table.best_node(self._rows_by_bucket, ask=self._failures > 1)
+            return self._table.best_node(self._ids.rows_by_bucket, ask=self._failures > 1)
         except FirthError as error:
             if error.retry:
                 return None
@@ -321,7 +322,7 @@ class Pipeline:
     def _ask(self, stream: Stream) -> None:
         self._asking = True
         self._granted = 0
-        usual = self._rows_by_bucket.most_common(1)
+        usual = self._ids.rows_by_bucket.most_common(1)
         stream.ask(
             {
                 "bucket": usual[0][0] if usual else random.getrandbits(16),

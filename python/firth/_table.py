@@ -17,6 +17,7 @@ class Table:
         self.path = f"/api/tables/{segment(name)}"
         description = cluster.call("GET", self.path)
         self.uuid = description["uuid"]
+        self.first_seen_buckets: int = description["buckets"]
         self._take(description)
 
     def reload(self) -> None:

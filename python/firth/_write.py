@@ -26,7 +26,7 @@ class Write:
     end: Callable[[Receipt | FirthError], None]
     compare_only: bool = False
     submitted_at: float = field(default_factory=time.monotonic)
-    # Whether a try has gone unanswered, or may have been taken in part.
+    # Whether a try has gone unanswered.
     in_doubt: bool = False
     # Why the dicts no longer fit. They may be in the table already, so the node is still asked.
     misfit: FirthError | None = None

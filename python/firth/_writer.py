@@ -1,8 +1,6 @@
 import base64
 import functools
-import itertools
 import os
-import secrets
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -15,6 +13,7 @@ import pyarrow as pa
 from firth import _exit, _messages
 from firth._errors import FirthError, unavailable
 from firth._frames import as_arrow
+from firth._ids import WriteIds
 from firth._outcomes import Outcomes, Pending
 from firth._pipeline import Pipeline
 from firth._receipt import Receipt
@@ -48,9 +47,7 @@ class Writer:
 
     def __init__(self, table: Table, name: str, max_in_flight_bytes: int) -> None:
         self._table = table
-        # A restarted robot can trust neither its clock nor its disk, so the run's name is random.
-        self._id_prefix = f"{name}/{secrets.token_urlsafe(12)}:"
-        self._numbers = itertools.count(1)
+        self._ids = WriteIds(name, table.first_seen_buckets)
         self._max_bytes = max_in_flight_bytes
         # A signal handler may interrupt a call that holds this lock, which the pipeline needs. So
         # every wait is on this condition, which frees the lock however often it is held.
@@ -61,7 +58,7 @@ class Writer:
         self._process = os.getpid()
         self._closed = False
         self._outcomes = Outcomes(self._told)
-        self._pipeline = Pipeline(table, self._outcomes)
+        self._pipeline = Pipeline(table, self._outcomes, self._ids)
         _exit.close_at_exit(self.close)
 
     @property
@@ -73,7 +70,7 @@ class Writer:
         """A write ID that has never been used."""
         self._require_own_process()
         with self._room:
-            return f"{self._id_prefix}{next(self._numbers)}"
+            return self._ids.next()
 
     def write(self, rows: Rows, id: str | None = None) -> Future[Receipt]:
         """Sends a dict, dicts, an Arrow table or batch, or a pandas or Polars frame as one write.
@@ -131,7 +128,7 @@ class Writer:
         receipt = write if isinstance(write, Receipt) else write.result(timeout_s)
         while True:
             committed = self._table.committed()
-            # A share is committed whole. A duplicate has no offset only if it is long committed.
+            # A write is committed whole. A duplicate has no offset only if it is long committed.
             if all(
                 p.offset is None or p.offset < committed.get(p.bucket, 0) for p in receipt.parts
             ):

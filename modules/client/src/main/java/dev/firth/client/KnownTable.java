@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.client.net.IoThread;
 import dev.firth.client.route.Nodes;
 import dev.firth.client.route.Route;
+import dev.firth.client.stream.Payload;
+import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -116,11 +118,22 @@ final class KnownTable {
   }
 
   /**
-   * The table's buckets, if that is not how many it had at first or a write was split for. Else 0.
+   * Where a write goes, and what it says of its schema.
+   *
+   * @param revision see {@link Basis#revision}
    */
-  int doubledTo(int splitUnder) {
-    int count = Math.max(routes.size(), splitUnder);
-    return count == firstBuckets && count == splitUnder ? 0 : count;
+  Payload payload(String id, Rows rows, int revision, Basis.Claim claim) {
+    TableLayout own = rows.layout();
+    Rows.Part all = rows.joined();
+    // After a doubling, rows that were of one bucket may be of two.
+    boolean spread = all.bucket() == Rows.ANY_BUCKETS || own.buckets() < layout.buckets();
+    return new Payload(
+        route(spread ? own.homeOf(id) : all.bucket()),
+        spread ? Payload.SPREAD : own.buckets(),
+        own.schemaId(),
+        new Basis(revision, Basis.NO_SPEC, claim, own.schemaChecksum()),
+        all.rowCount(),
+        all.bytes().slice());
   }
 
   /**

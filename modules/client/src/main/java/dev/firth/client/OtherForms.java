@@ -2,9 +2,10 @@ package dev.firth.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.firth.client.route.Route;
+import dev.firth.client.stream.Payload;
 import dev.firth.client.stream.Write;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.Iterator;
@@ -102,18 +103,10 @@ final class OtherForms {
 
   private Comparison send(Rows rows) {
     Comparison comparison = new Comparison();
-    Write write = new RowsSplitter(table, api, () -> rows, this::ownRoute).newWrite(id, comparison);
-    write.onlyAsRepeat(rows.layout().revision());
-    outbox.submitBeside(write);
+    Payload payload = table.payload(id, rows, rows.layout().revision(), Basis.Claim.REPEAT);
+    // As spread, it finds its buckets even if they have been doubled.
+    outbox.submitBeside(new Write(id, payload.spread(), comparison));
     return comparison;
-  }
-
-  /** On the bucket's usual route, a part would queue behind the write that waits for it. */
-  private Route ownRoute(int bucket) {
-    Route usual = table.route(bucket);
-    Route route = new Route(usual.table(), bucket);
-    route.learn(usual.owner());
-    return route;
   }
 
   private static final class Comparison implements Write.Listener {

@@ -1,29 +1,32 @@
 package dev.firth.client;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toMap;
-
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
 import dev.firth.wire.RowOrder;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The encoded rows of one write, split by bucket.
+ * The encoded rows of one write. They are sent whole.
  *
- * @param order how the parts' rows were interleaved, if that is known. Without it, a repeat that a
- *     doubling has parted since its first try is refused with {@link ErrorCode#SHARE_PARTED}.
+ * @param parts the rows in one piece, or grouped by bucket
+ * @param order how the rows of several parts were interleaved, if that is known. Without it they
+ *     count as written part by part, in the order of their buckets. That matters only to a repeat
+ *     whose first try was before a doubling.
  * @param source what they were encoded from. Without it, they are refused with {@link
  *     ErrorCode#CONFLICT} if they have a value for a column that has been dropped, or whose name
  *     another has taken.
  */
 public record Rows(
     TableLayout layout, List<Part> parts, @Nullable RowOrder order, @Nullable Source source) {
+  /** Stands for the bucket of a write's only part, if its rows may fall in any. */
+  public static final int ANY_BUCKETS = -1;
+
   /**
    * The values behind some rows, which are encoded again if the table changes before the answer.
    */
@@ -35,7 +38,10 @@ public record Rows(
     long bytes();
   }
 
-  /** The rows of one bucket, from position to limit. The bytes must never change. */
+  /**
+   * The rows of one bucket or of {@link #ANY_BUCKETS}, from position to limit. The bytes must never
+   * change.
+   */
   public record Part(int bucket, int rowCount, ByteBuffer bytes) {}
 
   public Rows {
@@ -43,12 +49,14 @@ public record Rows(
     BitSet seen = new BitSet();
     long bytes = 0;
     for (Part part : parts) {
-      if (part.bucket() < 0 || part.bucket() >= layout.buckets() || seen.get(part.bucket())) {
+      boolean any = part.bucket() == ANY_BUCKETS && parts.size() == 1;
+      if (!any
+          && (part.bucket() < 0 || part.bucket() >= layout.buckets() || seen.get(part.bucket()))) {
         throw new IllegalArgumentException("Bucket " + part.bucket() + " is unknown or repeated");
       } else if (part.rowCount() < 1) {
         throw new IllegalArgumentException("The part for bucket " + part.bucket() + " has no rows");
       }
-      seen.set(part.bucket());
+      seen.set(Math.max(0, part.bucket()));
       bytes += part.bytes().remaining();
     }
     checkSize(bytes);
@@ -64,36 +72,38 @@ public record Rows(
 
   /**
    * The fast path: rows that the caller has put in the row format, with {@link
-   * dev.firth.wire.RowWriter} or otherwise. They are not copied, and only the node checks them.
+   * dev.firth.wire.RowWriter} or otherwise. They are not copied, and only the node checks them. The
+   * bucket may be {@link #ANY_BUCKETS}.
    */
   public static Rows encoded(TableLayout layout, int bucket, int rowCount, ByteBuffer bytes) {
     return new Rows(layout, List.of(new Part(bucket, rowCount, bytes)));
   }
 
-  /** As the other, for several buckets. A malformed part does not stop the others. */
+  /** As the other, for rows that are grouped by bucket. They are copied into one piece. */
   public static Rows encoded(TableLayout layout, List<Part> parts) {
     return new Rows(layout, parts);
   }
 
-  /** The same rows among any N that the table has had, or none if their order is not known. */
-  List<Part> among(int buckets) {
-    if (buckets >= layout.buckets()) {
-      return parts.stream()
-          .flatMap(part -> layout.split(part.rowCount(), part.bytes(), buckets).stream())
-          .toList();
-    } else if (order == null) {
-      return List.of();
+  /** The bucket of all the rows, or {@link #ANY_BUCKETS}. */
+  int bucket() {
+    return parts.size() == 1 ? parts.get(0).bucket() : ANY_BUCKETS;
+  }
+
+  /** All the rows, in one piece. */
+  Part joined() {
+    if (parts.size() == 1) {
+      return parts.get(0);
     }
-    List<Part> joined = new ArrayList<>();
-    for (var group : parts.stream().collect(groupingBy(p -> p.bucket() % buckets)).entrySet()) {
-      List<Part> own = group.getValue();
-      joined.add(
-          new Part(
-              group.getKey(),
-              own.stream().mapToInt(Part::rowCount).sum(),
-              order.join(own.stream().collect(toMap(Part::bucket, Part::bytes)))));
+    int rowCount = parts.stream().mapToInt(Part::rowCount).sum();
+    Map<Integer, ByteBuffer> byBucket = new TreeMap<>();
+    parts.forEach(part -> byBucket.put(part.bucket(), part.bytes().duplicate()));
+    if (order != null) {
+      return new Part(ANY_BUCKETS, rowCount, order.join(byBucket));
     }
-    return joined;
+    ByteBuffer all =
+        ByteBuffer.allocate(byBucket.values().stream().mapToInt(ByteBuffer::remaining).sum());
+    byBucket.values().forEach(all::put);
+    return new Part(ANY_BUCKETS, rowCount, all.flip());
   }
 
   static void checkSize(long bytes) {

@@ -1,30 +1,21 @@
 package dev.firth.client;
 
 import dev.firth.client.schema.Misfit;
-import dev.firth.wire.RowOrder;
 import dev.firth.wire.RowWriter;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and encodes the rows of one write for one layout. For one thread. */
 final class RowsEncoder {
   private static final int FIRST_BYTES = 512;
 
-  private static final class Bucket {
-    final RowWriter out = new RowWriter(FIRST_BYTES);
-    final Set<List<@Nullable Object>> partitions = new HashSet<>();
-    int rowCount;
-  }
-
   final TableLayout layout;
-  private final Map<Integer, Bucket> buckets = new TreeMap<>();
-  private final RowOrder order = new RowOrder();
+  private final RowWriter out = new RowWriter(FIRST_BYTES);
+  private final Set<List<@Nullable Object>> partitions = new HashSet<>();
+  private int bucket;
   private int rowCount;
-  private int bytes;
 
   RowsEncoder(TableLayout layout) {
     this.layout = layout;
@@ -40,39 +31,33 @@ final class RowsEncoder {
   void add(Object row) {
     try {
       @Nullable Object[] values = layout.encoder().valuesOf(row);
-      append(values, layout.bucketOfRow(values));
+      int own = layout.bucketOfRow(values);
+      append(values);
+      bucket = rowCount++ == 0 || own == bucket ? own : Rows.ANY_BUCKETS;
     } catch (Misfit e) {
       throw e.at("Row " + (rowCount + 1));
     }
   }
 
   int bytes() {
-    return bytes;
+    return out.size();
   }
 
   Rows build(Rows.Source source) {
     List<Rows.Part> parts =
-        buckets.entrySet().stream()
-            .filter(entry -> entry.getValue().rowCount > 0)
-            .map(e -> new Rows.Part(e.getKey(), e.getValue().rowCount, e.getValue().out.bytes()))
-            .toList();
-    return new Rows(layout, parts, parts.size() > 1 ? order.copy() : null, source);
+        rowCount == 0 ? List.of() : List.of(new Rows.Part(bucket, rowCount, out.bytes()));
+    return new Rows(layout, parts, null, source);
   }
 
-  private void append(@Nullable Object[] values, int number) {
-    Bucket bucket = buckets.computeIfAbsent(number, unused -> new Bucket());
-    int start = bucket.out.size();
+  private void append(@Nullable Object[] values) {
+    int start = out.size();
     try {
-      layout.encoder().writeFields(values, bucket.out);
-      Rows.checkSize((long) bytes + bucket.out.size() - start);
-      layout.partitions().admit(bucket.out.bytes().position(start), bucket.partitions);
+      layout.encoder().writeFields(values, out);
+      Rows.checkSize(out.size());
+      layout.partitions().admit(out.bytes().position(start), partitions);
     } catch (RuntimeException e) {
-      bucket.out.truncate(start);
+      out.truncate(start);
       throw e;
     }
-    bytes += bucket.out.size() - start;
-    order.add(number, bucket.out.size() - start);
-    bucket.rowCount++;
-    rowCount++;
   }
 }

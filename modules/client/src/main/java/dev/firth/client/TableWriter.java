@@ -1,10 +1,14 @@
 package dev.firth.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.net.IoThread;
-import dev.firth.client.stream.Reviser;
+import dev.firth.client.stream.Payload;
+import dev.firth.client.stream.Source;
 import dev.firth.client.stream.Write;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
@@ -22,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * blocks while the client has too much in flight. The write is then retried, with the same ID and
  * bytes, until it is durable, refused for good, or {@link ClientSettings#giveUpAfter} has passed.
  * In that last case its code allows a retry, and it may or may not be in the table. A refusal says
- * if any of the rows were written, or may have been.
+ * if the rows were written, or may have been.
  *
  * <p>A bucket's writes are committed, and their futures completed, in the order of the calls.
  * Futures complete on an I/O thread, so what is chained to them must not block.
@@ -83,7 +87,7 @@ public final class TableWriter {
   }
 
   public CompletableFuture<WriteResult> write(Rows rows) {
-    return write(nextId(), rows);
+    return write(ids.next(table, rows.bucket(), rows.layout().buckets()), rows);
   }
 
   public CompletableFuture<WriteResult> write(String id, Iterable<?> rows) {
@@ -93,11 +97,6 @@ public final class TableWriter {
   /** Writes under the caller's ID. It may be a new write or a repeat. */
   public CompletableFuture<WriteResult> write(String id, Rows rows) {
     return submit(id, rows);
-  }
-
-  /** The same as {@link #write(String, Rows)}, for callers that mark their repeats. */
-  public CompletableFuture<WriteResult> resend(String id, Rows rows) {
-    return write(id, rows);
   }
 
   /**
@@ -170,7 +169,7 @@ public final class TableWriter {
     for (JsonNode bucket : buckets) {
       committed[bucket.path("bucket").asInt()] = bucket.path("committed").asLong();
     }
-    // A share is committed whole. A duplicate has no offset only if it is long committed.
+    // A write is committed whole. A duplicate has no offset only if it is long committed.
     return write.parts().stream().allMatch(part -> part.offset() < committed[part.bucket()]);
   }
 
@@ -186,58 +185,60 @@ public final class TableWriter {
     if (rows.parts().isEmpty()) {
       return CompletableFuture.completedFuture(new WriteResult(id, List.of()));
     }
-    Ending ending = new Ending(rows);
+    Ending ending = new Ending(id, rows);
     // Rows that were built before a change would be turned back, with all that are under way.
-    ending.encodeAgain(Integer.MAX_VALUE);
-    Write write = new RowsSplitter(table, api, () -> ending.all, table::route).newWrite(id, ending);
-    if (rows.source() != null) {
-      write.reviseWith(ending, rows.source().bytes());
-    }
+    Payload latest = ending.isBehind() ? ending.encodeAgain() : null;
+    Write write = new Write(id, latest == null ? ending.payload() : latest, ending);
+    write.follow(ending, rows.source() == null ? 0 : rows.source().bytes());
     outbox.submit(write);
     return ending.result;
   }
 
-  private final class Ending implements Write.Listener, Reviser {
+  private final class Ending implements Write.Listener, Source {
     final CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    private final String id;
     private Rows all;
     private TableLayout tried;
     private Answer.@Nullable Refusal misfit;
 
-    Ending(Rows all) {
-      this.all = all;
+    Ending(String id, Rows all) {
+      this.id = id;
+      // The parts need not be kept beside their joined copy.
+      this.all =
+          all.parts().size() == 1
+              ? all
+              : new Rows(all.layout(), List.of(all.joined()), null, all.source());
       this.tried = all.layout();
     }
 
-    @Override
-    public int revision() {
-      return all.layout().revision();
+    /** Rows that were given encoded name no revision, since they cannot be encoded for another. */
+    Payload payload() {
+      return table.payload(
+          id, all, all.source() == null ? 0 : all.layout().revision(), Basis.Claim.NEW);
     }
 
     @Override
-    public int schemaId() {
-      return all.layout().schemaId();
+    public boolean refresh() {
+      table.refresh(api);
+      return !table.isGone();
     }
 
     @Override
     public boolean isBehind() {
-      return table.layout(api).isAfter(tried);
+      return all.source() != null && table.layout(api).isAfter(tried);
     }
 
     @Override
-    public boolean encodeAgain(int buckets) {
-      TableLayout latest = table.layout(api);
-      Rows.Source source = all.source();
-      if (source == null || !latest.isAfter(tried) || latest.buckets() > buckets) {
-        return false;
-      }
-      tried = latest;
+    public @Nullable Payload encodeAgain() {
+      tried = table.layout(api);
       try {
-        all = source.encode(latest);
+        all = requireNonNull(all.source()).encode(tried);
         misfit = null;
+        return payload();
       } catch (FirthException e) {
         misfit = new Answer.Refusal(e.code(), e.getMessage());
+        return null;
       }
-      return misfit == null;
     }
 
     @Override

@@ -1,17 +1,23 @@
 package dev.firth.client;
 
+import dev.firth.wire.Home;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The write IDs that one client makes. Each table's are numbered from 1. Safe for any thread. */
+/**
+ * The write IDs that one client makes. Those for each table and {@link Home} are numbered from 1.
+ * Safe for any thread.
+ */
 final class WriteIds {
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final int NONCE_BYTES = 12;
 
-  private final String writer;
-  private final Map<KnownTable, Sequence> sequences = new HashMap<>();
+  /** Stands for the home that the writer's name has by itself. */
+  private static final int BY_NAME = Integer.MIN_VALUE;
+
+  private record Key(KnownTable table, int bucket) {}
 
   private static final class Sequence {
     final String prefix;
@@ -22,18 +28,34 @@ final class WriteIds {
     }
   }
 
+  private final String writer;
+  private final Map<Key, Sequence> sequences = new HashMap<>();
+
   WriteIds(String writer) {
     this.writer = writer;
   }
 
-  synchronized String next(KnownTable table) {
-    Sequence sequence = sequences.computeIfAbsent(table, unused -> new Sequence(newPrefix()));
+  /** An ID for rows that are not known yet. It is at home with them if the name is their key. */
+  String next(KnownTable table) {
+    return next(table, BY_NAME, 1);
+  }
+
+  /**
+   * An ID that is at home in the bucket of its rows. For {@link Rows#ANY_BUCKETS}, each client has
+   * a random one of the table's, so that different nodes coordinate their writes.
+   */
+  synchronized String next(KnownTable table, int bucket, int buckets) {
+    Sequence sequence =
+        sequences.computeIfAbsent(
+            new Key(table, bucket), unused -> new Sequence(newPrefix(bucket, buckets)));
     return sequence.prefix + ++sequence.last;
   }
 
-  private String newPrefix() {
+  private String newPrefix(int bucket, int buckets) {
     byte[] nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
-    return writer + "/" + Base64.getUrlEncoder().encodeToString(nonce) + ":";
+    int home = bucket == Rows.ANY_BUCKETS ? RANDOM.nextInt(buckets) : bucket;
+    String suffix = home == BY_NAME ? "" : Home.suffix(home);
+    return writer + "/" + Base64.getUrlEncoder().encodeToString(nonce) + suffix + ":";
   }
 }

@@ -50,7 +50,8 @@ class DeliveryTest {
       TableWriter table = client.table(TABLE);
       Random random = new Random(2);
       for (int n = 0; n < 400; n++) {
-        int[] buckets = random.ints(0, BUCKETS).distinct().limit(1 + random.nextInt(2)).toArray();
+        int[] buckets =
+            random.ints(0, BUCKETS).distinct().limit(1 + random.nextInt(9) / 7).toArray();
         String id = "w:" + n;
         IntStream.of(buckets).forEach(bucket -> sent.get(bucket).add(id));
         var unused = table.write(id, rows(table, 10, buckets));
@@ -64,23 +65,24 @@ class DeliveryTest {
 
   @Test
   void writeCompletesOnlyAfterEarlierOnesOfItsBuckets() {
-    cluster.refusals = share -> share.bucket() == 1 ? ErrorCode.NOT_OWNER : null;
+    cluster.owner(0).losesAnswerTo = share -> share.id().equals("w:1");
     try (FirthClient client = FirthClient.connect(cluster.settings())) {
       TableWriter table = client.table(TABLE);
-      var first = table.write("w:1", rows(table, 10, 0, 1));
+      var first = table.write("w:1", rows(table, 10, 0));
       var firstWasDone = table.write("w:2", rows(table, 10, 0)).thenApply(done -> first.isDone());
       table.write("w:3", rows(table, 10, 3)).join();
       await(() -> cluster.log(0).size() == 2);
 
-      cluster.refusals = share -> null;
+      cluster.owner(0).losesAnswerTo = share -> false;
+      client.reconnect();
 
       assertThat(firstWasDone.join()).isTrue();
     }
   }
 
   @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void repeatOfAnOldWriteLetsNothingOvertakeOneThatIsRefusedOrLost(boolean lost, boolean marked) {
+  @CsvSource({"true", "false"})
+  void repeatOfAnOldWriteLetsNothingOvertakeOneThatIsRefusedOrLost(boolean lost) {
     try (FirthClient client = FirthClient.connect(cluster.settings())) {
       TableWriter table = client.table(TABLE);
       table.write("old", rows(table, 10, 0)).join();
@@ -97,8 +99,7 @@ class DeliveryTest {
       }
 
       var unusedA = table.write("a", rows(table, 10, 0));
-      Rows old = rows(table, 10, 0);
-      var repeat = marked ? table.resend("old", old) : table.write("old", old);
+      var repeat = table.write("old", rows(table, 10, 0));
       table.write("b", rows(table, 10, 0)).join();
 
       assertThat(repeat.join().parts().get(0).duplicate()).isTrue();
@@ -199,13 +200,15 @@ class DeliveryTest {
   }
 
   @Test
-  void gatewayConnectsToEveryOwner() {
+  void aClientWithWritesForEveryOwnerConnectsToThemAll() {
     try (FirthClient client = FirthClient.connect(cluster.settings())) {
       TableWriter table = client.table(TABLE);
 
       await(
           () -> {
-            table.write(rows(table, 10, 0, 1, 2, 3)).join();
+            for (int bucket = 0; bucket < BUCKETS; bucket++) {
+              table.write(rows(table, 10, bucket)).join();
+            }
             return cluster.nodes.stream().allMatch(node -> node.shares.get() > 0);
           });
     }
@@ -353,11 +356,22 @@ class DeliveryTest {
     }
   }
 
+  @Test
+  void aClientsOwnIdIsAtHomeWithItsRows() {
+    try (FirthClient client = FirthClient.connect(cluster.settings())) {
+      TableWriter table = client.table(TABLE);
+      for (int bucket = 0; bucket < BUCKETS; bucket++) {
+        assertThat(table.layout().homeOf(table.write(rows(table, 10, bucket)).join().id()))
+            .isEqualTo(bucket);
+      }
+    }
+  }
+
   private static Rows rows(TableWriter table, int bytes, int... buckets) {
     return Rows.encoded(
         table.layout(),
         IntStream.of(buckets)
-            .mapToObj(b -> new Rows.Part(b, 1, ByteBuffer.allocate(bytes)))
+            .mapToObj(b -> new Rows.Part(b, 1, ByteBuffer.allocate(bytes).put(0, (byte) b)))
             .toList());
   }
 

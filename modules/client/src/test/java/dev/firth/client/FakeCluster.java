@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Function;
@@ -69,39 +71,45 @@ final class FakeCluster implements AutoCloseable {
     offsets.forEach(starts -> starts.subList(1, starts.size()).clear());
   }
 
+  /** The rows of a spread share are taken to be of one size, and to begin with their buckets. */
   synchronized Answer accept(Share share) {
-    List<String> log = logs.get(share.bucket());
     ErrorCode refusal =
         share.table().uuid().equals(uuid) ? refusals.apply(share) : ErrorCode.STALE_TABLE;
-    boolean duplicate = log.contains(share.id());
+    Place place = share.place();
     if (refusal != null) {
       return new Answer.Refusal(refusal, "as the test asked");
-    } else if (!inOrder(share.place(), log)) {
+    } else if (place.after() != null && !taken.contains(place.afterTicket())) {
       return new Answer.Refusal(ErrorCode.OUT_OF_ORDER, "too early");
-    } else if (!duplicate) {
-      log.add(share.id());
-      List<Integer> starts = offsets.get(share.bucket());
-      starts.add(starts.get(starts.size() - 1) + share.rowCount());
     }
-    taken.add(share.place().ticket());
-    int bucket = share.bucket();
+    taken.add(place.ticket());
+    if (!share.spread()) {
+      return append(share.id(), share.bucket(), share.rowCount());
+    }
+    Map<Integer, Integer> rowCounts = new TreeMap<>();
+    for (int row = 0; row < share.rowCount(); row++) {
+      byte first = share.rows().get(row * (share.rows().remaining() / share.rowCount()));
+      rowCounts.merge(Math.floorMod(first, BUCKETS), 1, Integer::sum);
+    }
+    List<Answer.Ack> parts = new ArrayList<>();
+    rowCounts.forEach((bucket, rows) -> parts.add(append(share.id(), bucket, rows)));
+    return new Answer.Ack(share.bucket(), 1, 0, 0, false, owner(share.bucket()).url)
+        .withParts(parts);
+  }
+
+  private Answer.Ack append(String id, int bucket, int rows) {
+    List<String> log = logs.get(bucket);
+    List<Integer> starts = offsets.get(bucket);
+    boolean duplicate = log.contains(id);
+    if (!duplicate) {
+      log.add(id);
+      starts.add(starts.get(starts.size() - 1) + rows);
+    }
     return new Answer.Ack(
-        bucket,
-        1,
-        offsets.get(bucket).get(log.indexOf(share.id())),
-        share.rowCount(),
-        duplicate,
-        owner(bucket).url);
+        bucket, 1, starts.get(log.indexOf(id)), rows, duplicate, owner(bucket).url);
   }
 
   Answer ask(Ask ask) {
     return new Answer.Grant(ask.bytes(), owner(ask.bucket()).url);
-  }
-
-  private boolean inOrder(Place place, List<String> log) {
-    return place.afterTicket() != Place.NO_TICKET
-        ? taken.contains(place.afterTicket())
-        : place.after() == null || log.contains(place.after());
   }
 
   String answer(String path) {

@@ -125,7 +125,7 @@ final class FakeNode {
     Answer joining = new Answer.Refusal(ErrorCode.UNAVAILABLE, "joining");
     if (Frames.type(frame) == Frames.PING) {
       return unavailable ? joining : Answer.PONG;
-    } else if (Frames.type(frame) == Frames.ASK) {
+    } else if (Frames.isAsk(Frames.type(frame))) {
       asks.incrementAndGet();
       Ask ask = Frames.getAsk(frame, uuid -> null);
       return unavailable || ask.bucket() == unreachableBucket ? joining : cluster.ask(ask);

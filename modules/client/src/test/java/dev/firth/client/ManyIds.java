@@ -29,7 +29,6 @@ public final class ManyIds {
       Rows row = table.encode(List.of(Map.of("robot", "r")));
       for (String line = input.readLine(); line != null; line = input.readLine()) {
         String[] words = line.split(" ", -1);
-        boolean resend = words[0].equals("resend");
         long end = Long.parseLong(words[2]);
         long step = Long.parseLong(words[3]);
         AtomicLong duplicates = new AtomicLong();
@@ -37,7 +36,8 @@ public final class ManyIds {
         for (long n = Long.parseLong(words[1]); n < end; n += step) {
           String id = args[2].equals("uuid") ? uuid(n) : numbered(n);
           last =
-              (resend ? table.resend(id, row) : table.write(id, row))
+              table
+                  .write(id, row)
                   .thenAccept(r -> duplicates.addAndGet(r.parts().get(0).duplicate() ? 1 : 0));
         }
         client.flush();

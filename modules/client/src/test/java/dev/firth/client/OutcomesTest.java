@@ -127,15 +127,6 @@ class OutcomesTest {
   }
 
   @Test
-  void aRefusalNamesTheBucketsThatWereWritten() {
-    cluster.refusals = share -> share.bucket() == 1 ? ErrorCode.ID_REUSED : null;
-    TableWriter table = FirthClient.connect(cluster.settings()).table(TABLE);
-
-    assertThat(failureOf(table.write("w:1", oneRowIn(table, 0, 1, 3))))
-        .hasMessageEndingWith("Its rows for buckets [0, 3] were written");
-  }
-
-  @Test
   void aNumberIsRefusedWhereItsColumnWouldChangeIt() {
     cluster.columns = "robot string not null, f float, d double";
     try (FirthClient client = FirthClient.connect(cluster.settings())) {
@@ -209,13 +200,14 @@ class OutcomesTest {
   }
 
   @Test
-  void aShareOfTooManyPartitionsRefusesTheWholeWrite() {
+  void aWriteOfTooManyPartitionsIsRefusedWhateverItsKeys() {
     cluster.columns = "robot string not null, day date";
     cluster.partitionFields = "{\"source-id\": 2, \"transform\": \"month\"}";
     try (FirthClient client = FirthClient.connect(cluster.settings())) {
       RowsBuilder rows = new RowsBuilder(client.table(TABLE).layout());
       for (int n = 0; n < 20_000; n++) {
-        rows.add(Map.of("robot", "r", "day", LocalDate.EPOCH.plusMonths(n / 2).plusDays(n % 2)));
+        rows.add(
+            Map.of("robot", "r" + n, "day", LocalDate.EPOCH.plusMonths(n / 2).plusDays(n % 2)));
       }
 
       assertThatThrownBy(() -> rows.add(Map.of("robot", "r", "day", LocalDate.of(1969, 12, 31))))

@@ -22,13 +22,13 @@ final class EarlierRun {
   private final String prefix;
   private final Map<Integer, Set<Integer>> bucketsByWrite = new ConcurrentHashMap<>();
 
-  /** Asks about so many writes, in these buckets. */
-  EarlierRun(Api api, TableLayout layout, String prefix, int writes, Set<Integer> buckets) {
+  /** Asks about so many writes, in every bucket. */
+  EarlierRun(Api api, TableLayout layout, String prefix, int writes) {
     this.prefix = prefix;
     try (ExecutorService threads = Executors.newFixedThreadPool(REQUESTS_AT_ONCE)) {
       List<CompletableFuture<Void>> asked =
-          buckets.stream()
-              .map(b -> CompletableFuture.runAsync(() -> ask(api, layout, b, writes), threads))
+          IntStream.range(0, layout.buckets())
+              .mapToObj(b -> CompletableFuture.runAsync(() -> ask(api, layout, b, writes), threads))
               .toList();
       asked.forEach(CompletableFuture::join);
     }

@@ -26,7 +26,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -167,10 +166,12 @@ public final class FileWrites {
   private void send(TextRows rows) {
     count();
     Rows write = rowsOf(layout, rows.take(), null);
-    String id = earlier == null ? table.nextId() : earlier.id(writes);
-    if (earlier != null) {
-      requireSameSoFar(id, write, earlier.bucketsOf(writes++));
+    if (earlier == null) {
+      uncounted.add(table.write(write));
+      return;
     }
+    String id = earlier.id(writes);
+    requireSameSoFar(id, write, earlier.bucketsOf(writes++));
     uncounted.add(table.write(id, write));
   }
 
@@ -183,33 +184,23 @@ public final class FileWrites {
   }
 
   /**
-   * Lets a write add rows only once all that the earlier run wrote, up to this write's own shares,
-   * has proved to be these same rows. A bucket that has the ID compares, and adds nothing.
+   * Lets a write add rows only once all that the earlier run wrote before it has proved to be these
+   * same rows. A bucket that has the ID compares, and adds nothing.
    */
   private void requireSameSoFar(String id, Rows rows, Set<Integer> having) {
-    List<Rows.Part> compared =
-        rows.parts().stream().filter(part -> having.contains(part.bucket())).toList();
-    if (compared.size() == rows.parts().size()) {
-      repeating = true;
-      return;
+    long compared = rows.parts().stream().filter(part -> having.contains(part.bucket())).count();
+    // Only the buckets of its first rows know an ID that an earlier release stored.
+    if (compared == 0 && !having.isEmpty()) {
+      failed = true;
+      throw new FirthException(
+          ErrorCode.ID_REUSED,
+          "The ID '%s' was used for other rows. Other files, or another order, need another name"
+              .formatted(id));
     }
-    if (!having.isEmpty()) {
-      if (compared.isEmpty()) {
-        failed = true;
-        throw new FirthException(
-            ErrorCode.ID_REUSED,
-            "The ID '%s' was used for other rows. Other files, or another order, need another name"
-                .formatted(id));
-      }
-      repeating = true;
-      CompletableFuture<WriteResult> probe =
-          table.write(id, new Rows(layout, compared, rows.order()));
-      // Its rows are counted when the whole write is sent.
-      uncounted.add(probe.thenApply(_ -> new WriteResult(id, List.of())));
-    }
-    if (repeating) {
+    if (repeating && compared < rows.parts().size()) {
       settle();
     }
+    repeating |= compared > 0;
   }
 
   /** Counts the writes that have ended, and throws if one has failed. */
@@ -273,19 +264,18 @@ public final class FileWrites {
     return schemas;
   }
 
-  /** Checks each write as a node would, and notes where the writes go. */
+  /** Checks each write as a node would, and counts them. */
   private final class Trial implements RowFeed.Drain {
-    private final Set<Integer> buckets = new HashSet<>();
     private int count;
 
     @Override
     public void accept(TextRows rows) {
-      rows.take().forEach(share -> buckets.add(share.bucket()));
+      rows.take();
       count++;
     }
 
     EarlierRun findEarlier(String prefix) {
-      return new EarlierRun(client.api(), layout, prefix, count, buckets);
+      return new EarlierRun(client.api(), layout, prefix, count);
     }
   }
 

@@ -198,8 +198,8 @@ public final class NodeServer implements AutoCloseable {
         Map.of(
             Frames.PROTOCOL,
             streams.upgradeFor(Sender.CLIENT),
-            Frames.FIRST_PROTOCOL,
-            streams.upgradeFor(Sender.FIRST_CLIENT),
+            Frames.ONE_BUCKET_PROTOCOL,
+            streams.upgradeFor(Sender.CLIENT),
             FlightServer.UPGRADE_PROTOCOL,
             puts.upgrade()),
         Map.of(

@@ -281,11 +281,6 @@ class BackpressureTest {
     }
 
     @Override
-    public long waitedMs() {
-      return 0;
-    }
-
-    @Override
     public void readLate(long delayMs) {}
 
     @Override

@@ -224,7 +224,7 @@ class HttpTest {
         try (Socket socket = connect()) {
           socket.setSoLinger(true, 0);
           String request =
-              "GET /api/stream HTTP/1.1\r\nHost: localhost\r\nUpgrade: firth/1\r\n\r\n";
+              "GET /api/stream HTTP/1.1\r\nHost: localhost\r\nUpgrade: firth/3\r\n\r\n";
           socket.getOutputStream().write(request.getBytes(UTF_8));
           LockSupport.parkNanos(n * 1_000L);
         }

@@ -5,14 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class IdAcrossBucketsTest {
   @Test
-  @ExpectedToFail(
-      value = "Only the buckets that a write has rows in remember its ID",
-      withExceptions = AssertionError.class)
   void otherRowsUnderAUsedIdAreRefusedInEveryBucket() throws Exception {
     try (TestCluster cluster = new TestCluster(1, null)) {
       cluster.createTable("fleet.events", 16);

@@ -38,7 +38,9 @@ class TicketTest {
                 refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OUT_OF_ORDER));
       }
       for (int node = 0; node < 2; node++) {
-        assertThat(send(cluster.port(node), share, false)).isInstanceOf(Answer.Ack.class);
+        assertThat(send(cluster.port(node), share, false).toString()).contains("INVALID", "ticket");
+        assertThat(send(cluster.port(node), share.at(Place.first(3)), true))
+            .isInstanceOf(Answer.Ack.class);
       }
     }
   }
@@ -47,14 +49,14 @@ class TicketTest {
     try (Socket socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), port)) {
       String request =
           "GET %s HTTP/1.1\r\nHost: localhost\r\nUpgrade: %s\r\n\r\n"
-              .formatted(Frames.PATH, Frames.FIRST_PROTOCOL);
+              .formatted(Frames.PATH, Frames.ONE_BUCKET_PROTOCOL);
       socket.getOutputStream().write(request.getBytes(UTF_8));
       DataInputStream in = new DataInputStream(socket.getInputStream());
       StringBuilder head = new StringBuilder();
       while (head.indexOf("\r\n\r\n") < 0) {
         head.append((char) in.readUnsignedByte());
       }
-      assertThat(head).contains(Frames.TICKETS_HEADER);
+      assertThat(head).startsWith("HTTP/1.1 101");
 
       ByteBuffer frame = ByteBuffer.allocate(Frames.HEAD_BYTES);
       Place byId = new Place(Place.NO_TICKET, share.place().after(), Place.NO_TICKET);

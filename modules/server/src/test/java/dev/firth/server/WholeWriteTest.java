@@ -9,6 +9,7 @@ import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
 import dev.firth.server.auth.Tokens;
+import dev.firth.wire.Home;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A write of several keys that is refused for one of its shares leaves none of them behind. */
+/** A write of several keys that is refused for some of its rows leaves none of them behind. */
 @Timeout(120)
 class WholeWriteTest {
   private static final Tokens TOKENS = new Tokens("a secret that is long enough for a test");
@@ -67,8 +68,10 @@ class WholeWriteTest {
 
       assertThat(reply.text()).contains("id_reused").doesNotContain("were written");
       for (String key : keys) {
-        int bucket = writer.encode(List.of(Map.of("robot", key))).parts().getFirst().bucket();
-        assertThat(writer.written(key, List.of("w:1"))).containsExactly(bucket == used);
+        int bucket = writer.layout().bucketOf(key);
+        int home = Home.of("w:1", Home.KeyText.STRING, 16);
+        assertThat(writer.written(key, List.of("w:1")))
+            .containsExactly(bucket == used || bucket == home);
       }
     }
   }
@@ -85,7 +88,6 @@ class WholeWriteTest {
       for (int n = 0; n < 8; n++) {
         String id = "w:" + n;
         writer.write(id, List.of(same, Map.of("robot", changed))).join();
-        // So large a part asks for room first, and is sent after the duplicate's answer.
         List<Map<String, ?>> rows =
             new ArrayList<>(Collections.nCopies(200_000, Map.of("robot", added, "value", 1)));
         rows.addAll(List.of(same, Map.of("robot", changed, "value", 1)));

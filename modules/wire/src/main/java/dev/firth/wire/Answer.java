@@ -36,7 +36,7 @@ public sealed interface Answer {
     /** Stands for an earlier owner, whose lost answer this is. It is no address. */
     public static final String FORMER_OWNER = "-";
 
-    /** The owner in a part that has crossed the network. */
+    /** The owner in a part, if it is not known. */
     public static final String UNNAMED_OWNER = "";
 
     public Ack(

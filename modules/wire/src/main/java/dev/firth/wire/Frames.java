@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Frames {
   public static final String PATH = "/api/stream";
-  public static final String PROTOCOL = "firth/2";
+  public static final String PROTOCOL = "firth/3";
 
-  /** Its senders know nothing of asks and pings, and read only plain acks and refusals. */
-  public static final String FIRST_PROTOCOL = "firth/1";
+  /** The same without spread shares. Its clients can write to only one bucket at a time. */
+  public static final String ONE_BUCKET_PROTOCOL = "firth/2";
 
   /** The same frames between nodes, whose shares must not be forwarded again. */
-  public static final String PEER_PROTOCOL = "firth-peer/2";
+  public static final String PEER_PROTOCOL = "firth-peer/3";
 
   /** The incarnation of the node that opens, or accepts, a connection between nodes. */
   public static final String NODE_HEADER = "Firth-Node";
@@ -53,7 +55,10 @@ public final class Frames {
   public static final byte GRANTED_SPREAD_SHARE = 13;
   public static final byte SPREAD_ASK = 14;
 
-  /** Clients up to 0.3.0 add this to a share's type, and a count that no longer matters. */
+  /**
+   * Clients up to 0.3.0 add this to a share's type, and a count: the least of N, N/2, N/4 and so on
+   * under which no other share of the write would be in its bucket.
+   */
   private static final int SAYS_WHOLE = 64;
 
   /** Added to a share's type when its {@link Basis} comes last before its rows. */
@@ -69,9 +74,6 @@ public final class Frames {
 
   private static final List<Basis.Claim> CLAIMS = List.of(Basis.Claim.values());
 
-  /** Senders of the {@link #FIRST_PROTOCOL} use tickets if the upgrade's answer has this header. */
-  public static final String TICKETS_HEADER = "firth-tickets";
-
   /** The tag of a refusal that ends the connection. No share has it. */
   public static final int NO_TAG = 0;
 
@@ -86,8 +88,12 @@ public final class Frames {
   /** The most that precedes a share's rows, with the length. */
   public static final int HEAD_BYTES = 8192;
 
+  /** The most that the owners of an ack's parts take. Any more are left unnamed. */
+  private static final int OWNERS_BYTES = 32 << 10;
+
   /** The most that an answer takes, with the length. */
-  public static final int ANSWER_BYTES = HEAD_BYTES + Limits.BUCKETS * 3 * Counts.MAX_BYTES;
+  public static final int ANSWER_BYTES =
+      HEAD_BYTES + OWNERS_BYTES + Limits.BUCKETS * 3 * Counts.MAX_BYTES;
 
   public static final int MAX_BYTES = HEAD_BYTES + Limits.WRITE_BYTES;
 
@@ -217,12 +223,7 @@ public final class Frames {
     String after = getText(frame, Limits.WRITE_ID_BYTES, "preceding write ID");
     int schemaId = Counts.getInt(frame);
     int rowCount = Counts.getInt(frame);
-    if ((type(frame) & SAYS_SIBLINGS) != 0) {
-      throw invalid(
-          "A write of several keys must be sent whole. Upgrade the client to 0.4.0 or later");
-    } else if ((type(frame) & SAYS_WHOLE) != 0) {
-      Counts.getInt(frame);
-    }
+    requireWhole(frame);
     Basis basis = (type(frame) & SAYS_BASIS) == 0 ? Basis.NONE : getBasis(frame);
     if ((type(frame) & SAYS_CHECKSUM) != 0) {
       basis = basis.withChecksum(Counts.getInt(frame));
@@ -233,6 +234,9 @@ public final class Frames {
     if (frame.remaining() > Limits.WRITE_BYTES) {
       throw new FirthException(
           ErrorCode.TOO_LARGE, "A write may hold at most " + Limits.WRITE_BYTES + " bytes");
+    }
+    if (!after.isEmpty() && afterTicket == Place.NO_TICKET) {
+      throw invalid("A share that follows another must give that one's ticket");
     }
     Place place = after.isEmpty() ? Place.first(ticket) : new Place(ticket, after, afterTicket);
     return new Share(
@@ -246,6 +250,21 @@ public final class Frames {
         kind == GRANTED_SHARE || kind == GRANTED_SPREAD_SHARE,
         basis,
         isSpread(kind));
+  }
+
+  /** Refuses a share that an older client has split from its write, or may have. */
+  private static void requireWhole(ByteBuffer frame) {
+    boolean split = (type(frame) & SAYS_SIBLINGS) != 0;
+    if (!split && (type(frame) & SAYS_WHOLE) != 0) {
+      // A lone share gives N's odd factor. Clients of 0.2.0, which send no checksum and mark no
+      // siblings, give the same for shares that lie apart under that many buckets.
+      int aloneFrom = Counts.getInt(frame);
+      split = aloneFrom % 2 == 0 || (aloneFrom > 1 && (type(frame) & SAYS_CHECKSUM) == 0);
+    }
+    if (split) {
+      throw invalid(
+          "A write must be sent whole, and this client may have split it. Upgrade the client to 0.4.0 or later");
+    }
   }
 
   private static Basis getBasis(ByteBuffer frame) {
@@ -290,8 +309,7 @@ public final class Frames {
         Counts.put(out, ack.lingerMs());
       }
       if (!ack.parts().isEmpty()) {
-        Counts.put(out, ack.parts().size());
-        ack.parts().forEach(part -> putPlace(out, part));
+        putParts(out, ack.parts());
       }
     } else if (answer instanceof Answer.Grant grant) {
       Counts.put(out, grant.bytes());
@@ -317,7 +335,7 @@ public final class Frames {
     } else if (type(frame) != ACK && type(frame) != ADVISING_ACK && type(frame) != ACK_WITH_PARTS) {
       throw invalid("A frame of type " + type(frame) + " is not an answer");
     }
-    Answer.Ack place = getPlace(frame);
+    Answer.Ack place = getPlace(frame, Answer.Ack.UNNAMED_OWNER);
     String owner = getOwner(frame, lastOwner);
     int advice = type(frame) == ACK ? 0 : Counts.getInt(frame);
     int lingerMs = type(frame) == ACK ? 0 : Counts.getInt(frame);
@@ -343,20 +361,45 @@ public final class Frames {
     Counts.put(out, ack.duplicate() ? 1 : 0);
   }
 
-  private static Answer.Ack getPlace(ByteBuffer frame) {
+  private static Answer.Ack getPlace(ByteBuffer frame, String owner) {
     return new Answer.Ack(
         Counts.getInt(frame),
         Counts.getLong(frame),
         Counts.getLong(frame) - 1,
         Counts.getInt(frame),
         Counts.getInt(frame) != 0,
-        Answer.Ack.UNNAMED_OWNER);
+        owner);
+  }
+
+  /** Each owner is named once, and has its number from then on. Number 0 is the unnamed one. */
+  private static void putParts(ByteBuffer out, List<Answer.Ack> parts) {
+    Map<String, Integer> numbers = new HashMap<>(Map.of(Answer.Ack.UNNAMED_OWNER, 0));
+    int room = OWNERS_BYTES;
+    Counts.put(out, parts.size());
+    for (Answer.Ack part : parts) {
+      String owner = part.owner();
+      if (!numbers.containsKey(owner) && (room -= owner.getBytes(UTF_8).length) >= 0) {
+        Counts.put(out, numbers.size());
+        putText(out, owner);
+        numbers.put(owner, numbers.size());
+      } else {
+        Counts.put(out, numbers.getOrDefault(owner, 0));
+      }
+      putPlace(out, part);
+    }
   }
 
   private static List<Answer.Ack> getParts(ByteBuffer frame) {
+    List<String> owners = new ArrayList<>(List.of(Answer.Ack.UNNAMED_OWNER));
     List<Answer.Ack> parts = new ArrayList<>();
     for (int left = Counts.getInt(frame); left > 0; left--) {
-      parts.add(getPlace(frame));
+      int number = Counts.getInt(frame);
+      if (number > owners.size()) {
+        throw invalid("A part has an owner that has not been named");
+      } else if (number == owners.size()) {
+        owners.add(getText(frame, NAME_BYTES, "owner"));
+      }
+      parts.add(getPlace(frame, owners.get(number)));
     }
     return parts;
   }

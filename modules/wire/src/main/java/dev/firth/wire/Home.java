@@ -23,7 +23,16 @@ public final class Home {
     INTEGER,
     UUID,
     /** Strings, and all types that have no spelling here. */
-    STRING
+    STRING;
+
+    /** For a key's type as Iceberg spells it. */
+    public static KeyText ofType(String type) {
+      return switch (type) {
+        case "int", "long" -> INTEGER;
+        case "uuid" -> UUID;
+        default -> STRING;
+      };
+    }
   }
 
   private Home() {}

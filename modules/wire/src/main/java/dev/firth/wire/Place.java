@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * has taken the ticket before it, and so, step by step, all that the sender had not had answered.
  *
  * @param after the write ID of the sender's previous unanswered share, if any
- * @param afterTicket that share's ticket. If it has none, the owner need only know its write ID.
+ * @param afterTicket that share's ticket
  */
 public record Place(long ticket, @Nullable String after, long afterTicket) {
   public static final long NO_TICKET = 0;

@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The order in which a write's rows fell into their buckets. With it, shares that a doubling has
- * parted can be joined into the very bytes that fewer buckets would have given.
+ * The order in which a write's rows fell into their buckets. With it, rows that have been grouped
+ * by bucket can be joined in the order written.
  */
 public final class RowOrder {
   /** A run is a bucket, of which there are at most 1,024, above a number of bytes. */
@@ -39,7 +39,7 @@ public final class RowOrder {
     return copy;
   }
 
-  /** The rows of some of the write's shares, given by bucket, in the order written. */
+  /** The write's rows, given by bucket, in the order written. */
   public ByteBuffer join(Map<Integer, ByteBuffer> shares) {
     Map<Integer, ByteBuffer> unread = new HashMap<>();
     shares.forEach((bucket, rows) -> unread.put(bucket, rows.duplicate()));

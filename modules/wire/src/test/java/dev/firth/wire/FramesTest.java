@@ -9,7 +9,10 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FramesTest {
   private static final TableRef TABLE = new TableRef(new UUID(1, 2), new TableName("a.b", "c"));
@@ -36,13 +39,64 @@ class FramesTest {
   }
 
   @Test
-  void aShareOfAnyKindCanSayThatItIsWhole() {
-    for (Place place : List.of(Place.ALONE, SHARE.place())) {
-      Share share = new Share(TABLE, 1, "w", place, 7, 3, SHARE.rows(), false, 768);
-      for (Share sent : List.of(share, share.asGranted())) {
-        assertThat(Frames.isForNode(Frames.type(frameOf(sent)))).isTrue();
-        assertThat(Frames.getShare(frameOf(sent), uuid -> null)).isEqualTo(sent);
-      }
+  void spreadSharesAndAsksSurviveTheTrip() {
+    Share spread = SHARE.asSpread();
+    for (Share sent : List.of(spread, spread.asGranted(), spread.at(Place.ALONE))) {
+      assertThat(Frames.isForNode(Frames.type(frameOf(sent)))).isTrue();
+      assertThat(Frames.getShare(frameOf(sent), uuid -> null)).isEqualTo(sent);
+    }
+    Ask ask = new Ask(TABLE, 7, 3, 30, 10, 0, true);
+    assertThat(Frames.getAsk(frameOf(ask), uuid -> null)).isEqualTo(ask);
+  }
+
+  @Test
+  void theLargestAckFitsItsFrameAndNamesItsOwners() {
+    for (int owners : List.of(3, Limits.BUCKETS)) {
+      List<Answer.Ack> parts =
+          IntStream.range(0, Limits.BUCKETS)
+              .mapToObj(
+                  b ->
+                      new Answer.Ack(
+                          b,
+                          Integer.MAX_VALUE,
+                          1L << 62,
+                          1 << 25,
+                          false,
+                          "n".repeat(250) + b % owners))
+              .toList();
+
+      Answer.Ack read =
+          (Answer.Ack) Frames.getAnswer(frameOf(parts.get(0).withParts(parts), ""), "");
+
+      assertThat(read.parts()).hasSameSizeAs(parts).startsWith(parts.get(0), parts.get(1));
+      assertThat(read.parts().equals(parts)).isEqualTo(owners == 3);
+    }
+  }
+
+  /** Clients up to 0.3.0 add 64 and a count, 128 and a checksum, and 16 for a split write. */
+  @ParameterizedTest
+  @CsvSource({
+    "64, 1, true",
+    "64, 2, false",
+    "64, 3, false",
+    "192, 1, true",
+    "192, 3, true",
+    "192, 6, false",
+    "208, 1, false"
+  })
+  void aShareOfAnOlderClientIsTakenOnlyIfItIsItsWholeWrite(int flags, int count, boolean taken) {
+    ByteBuffer head = frameOf(SHARE.with(ByteBuffer.allocate(0)));
+    ByteBuffer frame = ByteBuffer.allocate(128).put(head).put((byte) count);
+    if (flags >= 128) {
+      frame.put((byte) 99);
+    }
+    frame.put(SHARE.rows().duplicate()).put(0, (byte) (Frames.TICKETED_SHARE | flags)).flip();
+
+    if (taken) {
+      assertThat(Frames.getShare(frame, uuid -> null).rows()).isEqualTo(SHARE.rows());
+    } else {
+      assertThatThrownBy(() -> Frames.getShare(frame, uuid -> null))
+          .hasMessageContaining("Upgrade");
     }
   }
 
@@ -63,15 +117,13 @@ class FramesTest {
   }
 
   @Test
-  void shareWithoutTicketsTakesTheShorterFrame() {
-    ByteBuffer out = ByteBuffer.allocate(Frames.HEAD_BYTES);
-    Frames.putHead(out, 1, SHARE.at(new Place(Place.NO_TICKET, "röbot:1", Place.NO_TICKET)));
-    ByteBuffer frame =
-        out.put(SHARE.rows().duplicate()).flip().position(Frames.LENGTH_BYTES).slice();
+  void aShareFollowsAnotherOnlyByItsTicket() {
+    Share alone = SHARE.at(Place.ALONE);
+    assertThat(Frames.type(frameOf(alone))).isEqualTo(Frames.SHARE);
+    assertThat(Frames.getShare(frameOf(alone), uuid -> null)).isEqualTo(alone);
 
-    assertThat(Frames.type(frame)).isEqualTo(Frames.SHARE);
-    assertThat(Frames.getShare(frame, uuid -> null))
-        .isEqualTo(SHARE.at(new Place(Place.NO_TICKET, "röbot:1", Place.NO_TICKET)));
+    ByteBuffer byId = frameOf(SHARE.at(new Place(Place.NO_TICKET, "röbot:1", Place.NO_TICKET)));
+    assertThatThrownBy(() -> Frames.getShare(byId, uuid -> null)).hasMessageContaining("ticket");
   }
 
   @Test
@@ -138,7 +190,7 @@ class FramesTest {
   }
 
   private static ByteBuffer frameOf(Answer answer, String lastOwner) {
-    ByteBuffer out = ByteBuffer.allocate(Frames.HEAD_BYTES);
+    ByteBuffer out = ByteBuffer.allocate(Frames.ANSWER_BYTES);
     Frames.putAnswer(out, 1, answer, lastOwner);
     return afterLength(out);
   }

@@ -111,11 +111,7 @@ final class Generator {
     TableWriter writer = client.table(stream.name);
     Rows rows = Rows.encoded(writer.layout(), stream.encoder.encode(due.write));
     sends.send(
-        stream.table,
-        due.write,
-        resend,
-        stream.encoder.userBytes(),
-        () -> resend ? writer.resend(id, rows) : writer.write(id, rows));
+        stream.table, due.write, resend, stream.encoder.userBytes(), () -> writer.write(id, rows));
     return true;
   }
 }

@@ -194,7 +194,7 @@ final class FrameSocket implements Link {
     }
     int start = in.position() + Frames.LENGTH_BYTES;
     int length = in.getInt(in.position());
-    if (length < Frames.MIN_BYTES || length > Frames.HEAD_BYTES) {
+    if (length < Frames.MIN_BYTES || length > Frames.ANSWER_BYTES) {
       throw new IOException("it sent a frame of " + length + " bytes");
     } else if (in.limit() - start < length) {
       return false;
@@ -237,10 +237,6 @@ final class FrameSocket implements Link {
           return;
         }
         Request request = next.request();
-        if (request == null) {
-          Frames.putPing(out, next.tag());
-          continue;
-        }
         Frames.putHead(out, next.tag(), request);
         unsentRows = request.rows().duplicate();
       }

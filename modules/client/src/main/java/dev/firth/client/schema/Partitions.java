@@ -16,8 +16,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds rows to a table's limits on partitions. A node sees one share at a time, so by the time it
- * refused one, the write's other shares would be in the table. Immutable.
+ * Holds rows to a table's limits on partitions. A builder can then refuse the one row that is past
+ * them. Immutable.
  */
 public final class Partitions {
   private static final long HOUR_MICROS = 3_600_000_000L;
@@ -49,7 +49,7 @@ public final class Partitions {
     }
   }
 
-  /** Adds an encoded row's partition to those of its share, or throws {@link Misfit}. */
+  /** Adds an encoded row's partition to those of its write, or throws {@link Misfit}. */
   public void admit(ByteBuffer row, Set<List<@Nullable Object>> seen) {
     if (sources.isEmpty()) {
       return;
@@ -61,8 +61,7 @@ public final class Partitions {
     if (seen.size() >= limit && !seen.contains(partition)) {
       throw new Misfit(
           ErrorCode.TOO_LARGE,
-          "the rows of one bucket fall in more than %d partitions. Send them in several writes"
-              .formatted(limit));
+          "the rows fall in more than %d partitions. Send them in several writes".formatted(limit));
     }
     seen.add(partition);
   }

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's end of one connection of the stream protocol. */
 public interface Link {
-  /** A request, or a ping if there is none, and the tag that its answer will carry. */
-  record Tagged(int tag, @Nullable Request request) {}
+  /** A request, and the tag that its answer will carry. */
+  record Tagged(int tag, Request request) {}
 
   /** The link's user. Called on the transport's thread, and never after the link has closed. */
   interface Listener {

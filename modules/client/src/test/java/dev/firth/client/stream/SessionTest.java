@@ -304,7 +304,7 @@ class SessionTest {
     Write write =
         new Write(
             "w:" + ++written,
-            0,
+            new Payload(to, 64, 1, ByteBuffer.allocate(bytes)),
             new Write.Listener() {
               @Override
               public void acknowledged(Write done, List<Answer.Ack> acks) {
@@ -316,7 +316,6 @@ class SessionTest {
                 throw new AssertionError(refusal.message());
               }
             });
-    write.add(to, 1, ByteBuffer.allocate(bytes));
     session.submit(write);
   }
 

@@ -13,17 +13,13 @@ import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.http.Router;
-import dev.firth.server.ingest.AcrossChanges;
 import dev.firth.server.ingest.Crowds;
+import dev.firth.server.ingest.Destination;
 import dev.firth.server.ingest.Intake;
-import dev.firth.server.ingest.PartedShares;
 import dev.firth.server.ingest.Receipt;
-import dev.firth.server.ingest.Spread;
 import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Write;
 import dev.firth.server.net.Refusals;
-import dev.firth.wire.Answer;
-import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
@@ -31,7 +27,6 @@ import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -40,7 +35,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,21 +72,21 @@ public final class WriteApi implements Router.Upload {
     }
     TableName table = TableName.parse(path.getFirst());
     String id = idOf(headers.get(ID_HEADER));
-    Spread spread = crowds.expect(table, id, intake.nowMs()).orElse(null);
-    if (spread == null) {
+    Destination destination = crowds.expect(table, id, intake.nowMs()).orElse(null);
+    if (destination == null) {
       return null;
     }
     caller.requireWrite(table, id);
     if (!intake.budget().hasRoomToWait()) {
       throw crowded(table);
     }
-    long expected = bytes < 0 ? spread.sentBytes() : bytes;
+    long expected = bytes < 0 ? destination.sentBytes() : bytes;
     return intake
-        .ask(spread, 1, expected, expected, 0, io)
+        .ask(destination, 1, expected, expected, 0, io)
         .thenApply(
             granted -> {
               if (granted == 0) {
-                crowds.note(table, id, spread, intake.nowMs());
+                crowds.note(table, id, destination, intake.nowMs());
                 throw crowded(table);
               }
               return (request, _, _) -> write(request, caller, io, true);
@@ -159,11 +153,6 @@ public final class WriteApi implements Router.Upload {
     /** Whether the rows are only to be compared with those that the table has under the ID. */
     private final boolean compareOnly;
 
-    /** Buckets that this request has added its rows to, each with how many the table then had. */
-    private final List<Added> added = new ArrayList<>(0);
-
-    private record Added(int bucket, int buckets) {}
-
     Attempt(ApiRequest request, String id, Caller caller, Executor io, boolean granted) {
       this.granted = granted;
       this.id = id;
@@ -214,8 +203,7 @@ public final class WriteApi implements Router.Upload {
       byte[] exact =
           FloatTies.spelledInFull(body)
               .orElseThrow(() -> new FirthException(ErrorCode.ID_REUSED, "No float is in doubt"));
-      return Write.checked(target, id, parser.apply(target.schema(), exact), caller)
-          .as(Basis.Claim.REPEAT);
+      return Write.checked(target, id, parser.apply(target.schema(), exact), caller).asRepeat();
     }
 
     private boolean isMeant(Target target) {
@@ -255,7 +243,7 @@ public final class WriteApi implements Router.Upload {
       } else if (!misfit.code().isMisfit()) {
         return CompletableFuture.completedFuture(refusal);
       }
-      return submit(() -> AcrossChanges.asRepeat(fresh, misfit, this::convert), refusal);
+      return submit(() -> Write.inEarlierSchema(fresh, misfit, this::convert), refusal);
     }
 
     /** The first try's schema may have held digits that today's has rounded away. */
@@ -264,7 +252,7 @@ public final class WriteApi implements Router.Upload {
         return CompletableFuture.completedFuture(refusal);
       }
       Target target = earlier.next();
-      return submit(() -> convert(target).as(Basis.Claim.REPEAT), refusal)
+      return submit(() -> convert(target).asRepeat(), refusal)
           .thenCompose(
               receipt ->
                   receipt.error() == null || receipt.asksForRetry()
@@ -274,65 +262,33 @@ public final class WriteApi implements Router.Upload {
 
     private Write convert(Target target) {
       Write write = Write.checked(target, id, parser.apply(target.schema(), body), caller);
-      return compareOnly ? write.as(Basis.Claim.REPEAT) : write;
+      return compareOnly ? write.asRepeat() : write;
     }
 
-    /** {@code ifNew} stands for the answer if all the owners turn the write back. */
+    /** {@code ifNew} stands for the answer if the write is turned back. */
     private CompletableFuture<Receipt> submit(Callable<Write> conversion, @Nullable Receipt ifNew) {
-      // The rows are converted again if they are needed, so that they do not wait for the answer.
-      Supplier<CompletableFuture<List<Share>>> again =
-          () -> intake.convert(body.length, conversion, io).thenApply(this::sharesOf);
       return intake
           .convert(body.length, conversion, io)
-          .thenCompose(
-              write -> {
-                Spread spread = Spread.of(write, body.length);
-                int buckets = write.target().table().layout().buckets();
-                return PartedShares.submit(intake, write, sharesOf(write), io)
-                    .thenCompose(answers -> AcrossChanges.finish(intake, answers, again, io))
-                    .thenApply(
-                        answers ->
-                            ifNew != null && AcrossChanges.allTurnedBack(answers)
-                                ? ifNew
-                                : receipt(spread, asOneTry(answers, buckets)));
-              })
+          .thenCompose(this::handIn)
+          .thenApply(receipt -> ifNew != null && receipt.isTurnedBack() ? ifNew : receipt)
           .exceptionally(error -> Receipt.refused(id, Refusals.of(error)));
     }
 
-    private List<Share> sharesOf(Write write) {
-      return write.parts().stream()
-          .map(part -> write.share(part, Place.ALONE))
-          .map(share -> granted ? share.asGranted() : share)
-          .toList();
-    }
-
-    /** Rows that this request added before it was split anew are no duplicates to its sender. */
-    private List<Answer> asOneTry(List<Answer> answers, int buckets) {
-      List<Answer> told = new ArrayList<>(answers.size());
-      for (Answer answer : answers) {
-        if (!(answer instanceof Answer.Ack ack && ack.duplicate() && isOwn(ack))) {
-          told.add(answer);
-        } else if (!told.contains(ack.asNew())) {
-          // Shares that were joined to be compared have one answer between them.
-          told.add(ack.asNew());
-        }
+    private CompletableFuture<Receipt> handIn(Write write) {
+      if (write.isEmpty()) {
+        return CompletableFuture.completedFuture(Receipt.empty(id));
       }
-      for (Answer answer : answers) {
-        if (answer instanceof Answer.Ack ack && !ack.duplicate()) {
-          added.add(new Added(ack.bucket(), buckets));
-        }
-      }
-      return told;
-    }
-
-    private boolean isOwn(Answer.Ack ack) {
-      return added.stream().anyMatch(own -> ack.bucket() % own.buckets() == own.bucket());
-    }
-
-    private Receipt receipt(Spread spread, List<Answer> answers) {
-      Receipt receipt = Receipt.of(id, answers);
-      crowds.note(table, id, receipt.callsForAsking() ? spread : null, intake.nowMs());
-      return receipt;
+      Share share = write.share(Place.ALONE);
+      Destination destination = Destination.of(share, body.length);
+      return intake
+          .submit(granted ? share.asGranted() : share, io)
+          .thenApply(
+              answer -> {
+                Receipt receipt = Receipt.of(id, answer);
+                crowds.note(
+                    table, id, receipt.callsForAsking() ? destination : null, intake.nowMs());
+                return receipt;
+              });
     }
   }
 }

@@ -1,8 +1,8 @@
 package dev.firth.server.flight;
 
+import dev.firth.server.ingest.Destination;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Receipt;
-import dev.firth.server.ingest.Spread;
 import dev.firth.wire.TableName;
 import dev.firth.wire.Timeouts;
 import dev.firth.wire.UnaskedWindow;
@@ -43,9 +43,10 @@ final class Allowance {
   }
 
   /** As {@link Intake#ask}, and keeps what is granted for the next messages. */
-  CompletableFuture<Long> ask(Spread spread, int writes, long bytes, long first, long waitedMs) {
+  CompletableFuture<Long> ask(
+      Destination destination, int writes, long bytes, long first, long waitedMs) {
     return intake
-        .ask(spread, writes, bytes, first, waitedMs, home)
+        .ask(destination, writes, bytes, first, waitedMs, home)
         .thenApply(
             granted -> {
               grantedBytes = granted;
@@ -64,9 +65,11 @@ final class Allowance {
     return granted;
   }
 
-  void answered(String id, Spread spread, long cost, Receipt receipt) {
+  void answered(String id, Destination destination, long cost, Receipt receipt) {
     crowded = receipt.callsForAsking();
-    intake.crowds().note(spread.table().name(), id, crowded ? spread : null, intake.nowMs());
+    intake
+        .crowds()
+        .note(destination.table().name(), id, crowded ? destination : null, intake.nowMs());
     sentAtMs.remove();
     window.ended(cost, !crowded);
   }

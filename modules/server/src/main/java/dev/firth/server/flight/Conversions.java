@@ -5,12 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.server.flight.FlightMessages.Data;
-import dev.firth.server.ingest.AcrossChanges;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Write;
 import dev.firth.server.net.Refusals;
-import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -99,7 +97,7 @@ final class Conversions {
             write -> {
               FirthException ifNew =
                   outdated() == null && compareOnly ? Write.unused(id) : outdated();
-              return new Converted(ifNew == null ? write : write.as(Basis.Claim.REPEAT), ifNew);
+              return new Converted(ifNew == null ? write : write.asRepeat(), ifNew);
             })
         .exceptionallyCompose(
             error ->
@@ -135,7 +133,7 @@ final class Conversions {
         .convert(
             Math.clamp(bytes, 0, Integer.MAX_VALUE),
             () ->
-                AcrossChanges.asRepeat(
+                Write.inEarlierSchema(
                     current.target(), refusal, earlier -> current.rebound(earlier).read(id, data)),
             home)
         .thenApply(write -> new Converted(write, refusal));

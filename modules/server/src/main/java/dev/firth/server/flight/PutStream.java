@@ -8,9 +8,9 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.flight.FlightMessages.Data;
+import dev.firth.server.ingest.Destination;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Receipt;
-import dev.firth.server.ingest.Spread;
 import dev.firth.server.ingest.Write;
 import dev.firth.server.net.Refusals;
 import dev.firth.tables.StreamTable;
@@ -19,7 +19,6 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import io.grpc.ServerCall;
 import java.nio.ByteBuffer;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -102,8 +101,9 @@ final class PutStream extends ServerCall.Listener<byte[]> {
     Notes.Ask ask = Notes.Ask.parse(data.metadata());
     StreamTable target = conversions().target().table();
     int guess = ask.bucket() % target.layout().buckets();
-    Spread expected =
-        requireNonNullElse(submissions.spread(), new Spread(target.ref(), Map.of(guess, 1), 1));
+    Destination expected =
+        requireNonNullElse(
+            submissions.destination(), new Destination(target.ref(), guess, false, 1, 1));
     then(
         allowance.ask(expected, ask.writes(), ask.bytes(), ask.firstBytes(), ask.waitedMs()),
         granted -> {
@@ -186,7 +186,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   }
 
   private void refuse(@Nullable String id, FirthException refusal) {
-    results.reserve(0, 1).fill(Receipt.refused(id, refusal));
+    results.reserve(0).fill(Receipt.refused(id, refusal));
     next();
   }
 

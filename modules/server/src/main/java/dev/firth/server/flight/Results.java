@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * run only so far ahead of them, and closes the call after the last. Used on the call's thread.
  */
 final class Results {
-  private static final int WINDOW_SHARES = 8_192;
+  private static final int WINDOW_WRITES = 8_192;
   private static final long WINDOW_BYTES = 32 << 20;
 
   /** What a result takes while its sender does not read it. */
@@ -31,18 +31,16 @@ final class Results {
   /** The place of one batch's result. */
   final class Slot {
     private final long bytes;
-    private final int shares;
     private @Nullable Receipt receipt;
 
-    private Slot(long bytes, int shares) {
+    private Slot(long bytes) {
       this.bytes = bytes;
-      this.shares = shares;
     }
 
     void fill(Receipt value) {
       receipt = value;
       bytesInFlight -= bytes;
-      sharesInFlight -= shares;
+      writesInFlight--;
       pace();
     }
   }
@@ -58,7 +56,7 @@ final class Results {
   private final Queue<Slot> slots = new ArrayDeque<>(2);
   private final Queue<Object> notes = new ArrayDeque<>(0);
   private long bytesInFlight;
-  private int sharesInFlight;
+  private int writesInFlight;
   private Input input = Input.IDLE;
   private @Nullable Status ending;
   private boolean closed;
@@ -72,11 +70,11 @@ final class Results {
     call.sendHeaders(new Metadata());
   }
 
-  Slot reserve(long bytes, int shares) {
-    Slot slot = new Slot(bytes, Math.max(1, shares));
+  Slot reserve(long bytes) {
+    Slot slot = new Slot(bytes);
     slots.add(slot);
     bytesInFlight += slot.bytes;
-    sharesInFlight += slot.shares;
+    writesInFlight++;
     return slot;
   }
 
@@ -153,7 +151,7 @@ final class Results {
   }
 
   private boolean hasRoom() {
-    return sharesInFlight < WINDOW_SHARES && bytesInFlight < WINDOW_BYTES;
+    return writesInFlight < WINDOW_WRITES && bytesInFlight < WINDOW_BYTES;
   }
 
   /** Many senders read no result until they have sent everything, and waiting would hang them. */

@@ -49,8 +49,7 @@ public record Upgrades(
     response
         .headers()
         .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE)
-        .set(HttpHeaderNames.UPGRADE, protocol)
-        .set(Frames.TICKETS_HEADER, "1");
+        .set(HttpHeaderNames.UPGRADE, protocol);
     if (!forNodes.containsKey(protocol)) {
       if (seat.isInLobby()) {
         throw Connections.full();
@@ -119,7 +118,10 @@ public record Upgrades(
     Upgrade upgrade = forNodes.getOrDefault(protocol, forAll.get(protocol));
     if (upgrade == null) {
       throw new FirthException(
-          ErrorCode.INVALID, "Send the header 'Upgrade: " + Frames.PROTOCOL + "'");
+          ErrorCode.INVALID,
+          "Send the header 'Upgrade: "
+              + Frames.PROTOCOL
+              + "'. A Java client of release 0.1.0 must be upgraded");
     }
     return upgrade;
   }

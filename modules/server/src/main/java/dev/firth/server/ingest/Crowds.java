@@ -18,7 +18,7 @@ public final class Crowds {
 
   private static final class Crowd {
     /** Empty for a writer whose buckets were calm. The table's last write is under {@code ANY}. */
-    final Map<String, Optional<Spread>> byWriter = new ConcurrentHashMap<>();
+    final Map<String, Optional<Destination>> byWriter = new ConcurrentHashMap<>();
 
     volatile long seenAtMs;
   }
@@ -28,7 +28,7 @@ public final class Crowds {
   private final Map<TableName, Crowd> crowds = new ConcurrentHashMap<>();
 
   /** Where this write's rows are expected to go, if that is somewhere crowded. */
-  public Optional<Spread> expect(TableName table, String id, long nowMs) {
+  public Optional<Destination> expect(TableName table, String id, long nowMs) {
     Crowd crowd = crowds.get(table);
     if (crowd == null) {
       return Optional.empty();
@@ -44,22 +44,22 @@ public final class Crowds {
     return crowds.isEmpty();
   }
 
-  /** Notes how a write has fared. The spread is null if its buckets were calm. */
-  public void note(TableName table, String id, @Nullable Spread spread, long nowMs) {
-    if (spread != null && !crowds.containsKey(table)) {
+  /** Notes how a write has fared. The destination is null if its buckets were calm. */
+  public void note(TableName table, String id, @Nullable Destination destination, long nowMs) {
+    if (destination != null && !crowds.containsKey(table)) {
       crowds.values().removeIf(other -> isOver(other, nowMs));
     }
     Crowd crowd =
-        spread == null ? crowds.get(table) : crowds.computeIfAbsent(table, _ -> new Crowd());
+        destination == null ? crowds.get(table) : crowds.computeIfAbsent(table, _ -> new Crowd());
     if (crowd == null) {
       return;
     }
-    crowd.seenAtMs = spread == null ? crowd.seenAtMs : nowMs;
+    crowd.seenAtMs = destination == null ? crowd.seenAtMs : nowMs;
     if (crowd.byWriter.size() > MOST_WRITERS) {
       crowd.byWriter.clear();
     }
-    crowd.byWriter.put(writerOf(id), Optional.ofNullable(spread));
-    crowd.byWriter.put(ANY, Optional.ofNullable(spread));
+    crowd.byWriter.put(writerOf(id), Optional.ofNullable(destination));
+    crowd.byWriter.put(ANY, Optional.ofNullable(destination));
   }
 
   private static boolean isOver(Crowd crowd, long nowMs) {

@@ -1,6 +1,6 @@
 package dev.firth.server.ingest;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.Writes;
 import dev.firth.rows.format.Swelling;
@@ -10,23 +10,19 @@ import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
-import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Limits;
 import dev.firth.wire.Request;
-import dev.firth.wire.Share;
-import dev.firth.wire.Siblings;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What HTTP and Flight share: finding the table, converting a body, and handing in the shares.
+ * What HTTP and Flight share: finding the table, converting a body, and handing the write in.
  * Methods that take an I/O thread are called on it, and their futures complete on it.
  */
 public final class Intake {
@@ -103,22 +99,20 @@ public final class Intake {
   }
 
   /**
-   * Asks each bucket's owner for its part of the room for some writes. The future never fails, and
-   * gives how many of their bytes all have granted: at least the first's, or none if it is not yet
-   * their turn. An owner that refuses holds nothing back here, as the write will hear why itself.
+   * Asks for room for some writes. The future never fails, and gives how many of their bytes are
+   * granted: at least the first's, or none if it is not yet their turn. An owner that refuses holds
+   * nothing back here, as the write will hear why itself.
    */
   public CompletableFuture<Long> ask(
-      Spread spread, int count, long bytes, long firstBytes, long waitedMs, Executor io) {
-    List<Ask> asks = spread.asks(count, bytes, firstBytes, waitedMs);
-    return submit(asks, io)
+      Destination destination, int count, long bytes, long firstBytes, long waitedMs, Executor io) {
+    Ask ask = destination.ask(count, bytes, firstBytes, waitedMs);
+    return submit(ask, io)
         .thenApply(
-            answers -> {
-              double part = 1;
-              for (int i = 0; i < asks.size(); i++) {
-                if (answers.get(i) instanceof Answer.Grant grant) {
-                  part = Math.min(part, (double) grant.bytes() / asks.get(i).bytes());
-                }
-              }
+            answer -> {
+              double part =
+                  answer instanceof Answer.Grant grant
+                      ? Math.min(1, (double) grant.bytes() / ask.bytes())
+                      : 1;
               return part == 0 ? 0 : Math.max(firstBytes, (long) (bytes * part));
             });
   }
@@ -144,34 +138,17 @@ public final class Intake {
     return loop.nowMs();
   }
 
-  /**
-   * Submits shares, in the order of the thread's calls. The future never fails, and completes with
-   * every share's answer, in order.
-   */
-  public CompletableFuture<List<Answer>> submit(List<? extends Request> shares, Executor io) {
-    if (shares.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
-    }
+  /** Submits a request, in the order of the thread's calls. The future never fails. */
+  public CompletableFuture<Answer> submit(Request request, Executor io) {
     Turn current = turn.get();
-    current.memory().force(bytesOf(shares));
+    current.memory().force(request.rows().remaining());
     List<Submission> batch = current.submissions();
     if (batch.isEmpty()) {
       long startMs = loop.nowMs();
       io.execute(() -> endTurn(startMs));
     }
-    batch.add(new Submission(shares, io));
+    batch.add(new Submission(request, io));
     return batch.getLast().result;
-  }
-
-  /**
-   * As {@link #submit}, for all the shares of one write, which are taken together or not at all.
-   */
-  public CompletableFuture<List<Answer>> submitWhole(List<Share> shares, Executor io) {
-    if (shares.size() < 2) {
-      return submit(shares, io);
-    }
-    Siblings siblings = new Siblings(ThreadLocalRandom.current().nextLong(), shares.size());
-    return submit(shares.stream().map(share -> share.among(siblings)).toList(), io);
   }
 
   /** Runs once the thread has read every connection that was ready. */
@@ -179,7 +156,7 @@ public final class Intake {
     List<Submission> batch = turn.get().submissions();
     BodyBudget.Claim waiting = turn.get().memory();
     turn.set(newTurn());
-    long bytes = batch.stream().mapToLong(submission -> bytesOf(submission.shares)).sum();
+    long bytes = batch.stream().mapToLong(submission -> submission.bytes).sum();
     batch.forEach(submission -> loop.admit(submission::handIn));
     long lateMs = loop.nowMs() - startMs;
     loop.admit(
@@ -192,68 +169,31 @@ public final class Intake {
     }
   }
 
-  private static long bytesOf(List<? extends Request> shares) {
-    long bytes = 0;
-    for (Request share : shares) {
-      bytes += share.rows().remaining();
-    }
-    return bytes;
-  }
-
   private final class Submission {
-    final CompletableFuture<List<Answer>> result = new CompletableFuture<>();
+    final CompletableFuture<Answer> result = new CompletableFuture<>();
+    final int bytes;
     private final Executor io;
-    private final Answer[] answers;
-    private final boolean whole;
-    List<? extends Request> shares;
-    private int missing;
+    private @Nullable Request request;
 
-    Submission(List<? extends Request> shares, Executor io) {
-      this.shares = shares;
+    Submission(Request request, Executor io) {
+      this.request = request;
       this.io = io;
-      answers = new Answer[shares.size()];
-      missing = answers.length;
-      whole = shares.getFirst() instanceof Share share && share.siblings().any();
+      bytes = request.rows().remaining();
     }
 
     void handIn() {
-      // A refusal may have ended the write already, and the rest would then only be stranded.
-      for (int i = 0; i < answers.length && missing > 0; i++) {
-        int index = i;
-        try {
-          writes.submit(shares.get(i), answer -> answered(index, answer));
-        } catch (RuntimeException e) {
-          answered(index, Refusals.answer(e));
-        }
-      }
-      // The log has its own copy, so these need not live until the answer.
-      shares = List.of();
-    }
-
-    private void answered(int index, Answer answer) {
-      if (answers[index] != null) {
-        return;
-      }
-      answers[index] = answer;
-      missing--;
-      if (whole && strandsSiblings(answer)) {
-        Arrays.setAll(answers, i -> requireNonNullElse(answers[i], answer));
-        missing = 0;
-      }
-      if (missing == 0) {
-        io.execute(() -> result.complete(List.of(answers)));
+      Request taken = requireNonNull(request);
+      // The log has its own copy of the rows, so these need not live until the answer.
+      request = null;
+      try {
+        writes.submit(taken, this::answered);
+      } catch (RuntimeException e) {
+        answered(Refusals.answer(e));
       }
     }
 
-    /**
-     * The others would wait for this share in vain. Owners tell each other of a new revision, and
-     * of a parted share.
-     */
-    private static boolean strandsSiblings(Answer answer) {
-      return answer instanceof Answer.Refusal refusal
-          && refusal.code().retry()
-          && refusal.code() != ErrorCode.STALE_REVISION
-          && refusal.code() != ErrorCode.SIBLING_PARTED;
+    private void answered(Answer answer) {
+      io.execute(() -> result.complete(answer));
     }
   }
 }

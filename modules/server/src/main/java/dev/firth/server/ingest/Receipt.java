@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,7 @@ public record Receipt(
     @Nullable List<Part> parts,
     @Nullable Problem error,
     @Nullable Boolean crowded) {
-  /** One acknowledged share. */
+  /** A write's rows in one bucket. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Part(int bucket, long epoch, @Nullable Long offset, int rows, boolean duplicate) {}
 
@@ -30,31 +29,27 @@ public record Receipt(
     return refused(id, refusal.code(), refusal.getMessage());
   }
 
-  /** Acknowledges a write if all its shares are. A final refusal outranks one to be retried. */
-  public static Receipt of(String id, List<Answer> answers) {
-    List<Part> parts = new ArrayList<>(answers.size());
-    Answer.Refusal worst = null;
-    for (Answer answer : answers) {
-      switch (answer) {
-        // Shares that were joined to be compared have one answer between them.
-        case Answer.Ack ack when ack.duplicate() && parts.contains(partOf(ack)) -> {}
-        case Answer.Ack ack -> parts.add(partOf(ack));
-        case Answer.Refusal refusal ->
-            worst = worst == null || worst.code().retry() ? refusal : worst;
-        default -> throw new IllegalArgumentException("A share got " + answer);
-      }
-    }
-    if (worst == null) {
-      boolean crowded =
-          answers.stream().anyMatch(a -> a instanceof Answer.Ack ack && ack.crowded());
-      return new Receipt(id, parts, null, crowded ? true : null);
-    }
-    List<Integer> added = parts.stream().filter(p -> !p.duplicate()).map(Part::bucket).toList();
-    String caveat =
-        worst.code().retry() || added.isEmpty()
-            ? ""
-            : ". Its rows for buckets " + added + " were written";
-    return refused(id, worst.code(), worst.message() + caveat);
+  public static Receipt of(String id, Answer answer) {
+    return switch (answer) {
+      case Answer.Ack ack ->
+          new Receipt(
+              id,
+              ack.byBucket().stream().map(Receipt::partOf).toList(),
+              null,
+              ack.crowded() ? true : null);
+      case Answer.Refusal refusal -> refused(id, refusal.code(), refusal.message());
+      default -> throw new IllegalArgumentException("A write got " + answer);
+    };
+  }
+
+  /** Acknowledges a write without rows. */
+  public static Receipt empty(String id) {
+    return new Receipt(id, List.of(), null, null);
+  }
+
+  /** Whether the table has not seen the ID, and would not take these rows as a new write. */
+  public boolean isTurnedBack() {
+    return isRefused(ErrorCode.STALE_REVISION);
   }
 
   public boolean isRefused(ErrorCode code) {

@@ -1,11 +1,16 @@
 package dev.firth.server.ingest;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
 import dev.firth.rows.BucketRows;
+import dev.firth.rows.StreamLayout;
 import dev.firth.server.auth.Caller;
 import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
+import dev.firth.wire.Home;
 import dev.firth.wire.Limits;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
@@ -13,27 +18,79 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Function;
 
-/** A write that has been checked whole, and split by bucket. */
+/**
+ * A write that has been converted and checked.
+ *
+ * @param bucket that of all its rows, or {@link #SPREAD}
+ * @param rows in the order written. There may be none.
+ */
 public record Write(
-    Target target, String id, List<BucketRows> parts, long bytes, Basis.Claim claim) {
-  public Write(Target target, String id, List<BucketRows> parts, long bytes) {
-    this(target, id, parts, bytes, Basis.Claim.NEW);
-  }
-
-  public Write as(Basis.Claim other) {
-    return new Write(target, id, parts, bytes, other);
-  }
+    Target target, String id, int bucket, int rowCount, ByteBuffer rows, Basis.Claim claim) {
+  /** Stands for the bucket of rows that fall in several. */
+  public static final int SPREAD = -1;
 
   /** Makes the checks that converting the rows did not: their size, and whose they are. */
   public static Write checked(Target target, String id, List<BucketRows> parts, Caller caller) {
-    long bytes = 0;
-    for (BucketRows part : parts) {
-      bytes += part.bytes().remaining();
-      caller.requireOwnRows(target.schema(), part.bytes(), part.rowCount());
+    requireSize(parts.stream().mapToLong(part -> part.bytes().remaining()).sum());
+    BucketRows all = joined(parts);
+    caller.requireOwnRows(target.schema(), all.bytes(), all.rowCount());
+    return new Write(target, id, all.bucket(), all.rowCount(), all.bytes(), Basis.Claim.NEW);
+  }
+
+  private static BucketRows joined(List<BucketRows> parts) {
+    if (parts.size() < 2) {
+      return parts.isEmpty() ? new BucketRows(0, 0, ByteBuffer.allocate(0)) : parts.getFirst();
     }
-    requireSize(bytes);
-    return new Write(target, id, parts, bytes);
+    return new BucketRows(
+        SPREAD,
+        parts.stream().mapToInt(BucketRows::rowCount).sum(),
+        requireNonNull(parts.getFirst().order())
+            .join(parts.stream().collect(toMap(BucketRows::bucket, BucketRows::bytes))));
+  }
+
+  /**
+   * Converts a write that the table no longer takes as it once would have, so that it can be
+   * compared as a repeat. Throws the misfit if the table never took such a write.
+   */
+  public static Write inEarlierSchema(
+      Target target, FirthException misfit, Function<Target, Write> conversion) {
+    for (Target earlier : target.earlier().toList()) {
+      try {
+        Write write = conversion.apply(earlier);
+        if (!write.isEmpty()) {
+          return write.asRepeat();
+        }
+      } catch (FirthException _) {
+        // It may fit one that is earlier still.
+      }
+    }
+    throw misfit;
+  }
+
+  /** The same, to be taken only as a duplicate. */
+  public Write asRepeat() {
+    return new Write(target, id, bucket, rowCount, rows, Basis.Claim.REPEAT);
+  }
+
+  public boolean isEmpty() {
+    return rowCount == 0;
+  }
+
+  public boolean isSpread() {
+    return bucket == SPREAD;
+  }
+
+  public long bytes() {
+    return rows.remaining();
+  }
+
+  /** The bucket of its ID, whose owner is the best to coordinate it. */
+  public int home() {
+    StreamLayout layout = target.table().layout();
+    String keyType = layout.schema().findType(layout.keyFieldId()).toString();
+    return Home.of(id, Home.KeyText.ofType(keyType), layout.buckets());
   }
 
   /** The answer to a write that was only to be compared, and whose ID is new. */
@@ -60,22 +117,28 @@ public record Write(
     }
   }
 
-  public Share share(BucketRows part, Place place) {
-    int buckets = target.table().layout().buckets();
-    return share(part, place, Share.wholeFrom(part.bucket(), buckets, parts, BucketRows::bucket));
+  /** Goes to the bucket of its rows or, if it is spread, to its home. */
+  public Share share(Place place) {
+    return isSpread() ? spreadShare(home(), place) : share(bucket, place, false);
   }
 
-  Share share(BucketRows part, Place place, int wholeFrom) {
+  /** Goes to a bucket whose owner is to coordinate it. */
+  public Share spreadShare(int coordinator, Place place) {
+    return share(coordinator, place, true);
+  }
+
+  private Share share(int to, Place place, boolean spread) {
+    Basis basis = new Basis(target.revision(), target.schema().specId(), claim);
     return new Share(
         target.table().ref(),
-        part.bucket(),
+        to,
         id,
         place,
         target.schema().schemaId(),
-        part.rowCount(),
-        part.bytes(),
+        rowCount,
+        rows,
         false,
-        wholeFrom,
-        new Basis(target.revision(), target.schema().specId(), claim));
+        basis,
+        spread);
   }
 }

@@ -2,7 +2,6 @@ package dev.firth.server.stream;
 
 import dev.firth.server.net.BodyBudget;
 import dev.firth.wire.Answer;
-import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import java.nio.ByteBuffer;
@@ -25,20 +24,18 @@ final class Answers {
   private final Link link;
   private final BodyBudget.Claim unread;
   private boolean charged;
-  final boolean firstProtocol;
   private @Nullable Gathered first;
   private @Nullable Gathered last;
   private String lastOwner = "";
 
-  Answers(StreamServer server, Link link, BodyBudget.Claim unread, boolean firstProtocol) {
+  Answers(StreamServer server, Link link, BodyBudget.Claim unread) {
     this.unread = unread;
-    this.firstProtocol = firstProtocol;
     this.server = server;
     this.link = link;
   }
 
   void send(int tag, Answer answer) {
-    Gathered gathered = new Gathered(tag, firstProtocol ? plain(answer) : answer);
+    Gathered gathered = new Gathered(tag, answer);
     if (last == null) {
       first = gathered;
       server.flushSoon(this);
@@ -48,19 +45,10 @@ final class Answers {
     last = gathered;
   }
 
-  /** Senders of the first protocol take this refusal, which refuses nothing, as a sign of life. */
-  private static Answer plain(Answer answer) {
-    return switch (answer) {
-      case Answer.Pong _ -> new Answer.Refusal(ErrorCode.OVERLOADED, "The node is behind");
-      case Answer.Ack ack when ack.hasAdvice() -> ack.withAdvice(false, false, 0);
-      default -> answer;
-    };
-  }
-
   void flush() {
     while (first != null) {
       ByteBuffer out = server.scratch.clear();
-      for (; first != null && out.remaining() >= Frames.HEAD_BYTES; first = first.next) {
+      for (; first != null && out.remaining() >= Frames.ANSWER_BYTES; first = first.next) {
         Frames.putAnswer(out, first.tag, first.answer, lastOwner);
         lastOwner = Frames.ownerAfter(first.answer, lastOwner);
       }

@@ -34,6 +34,10 @@ record CheckedShare(Share share, RowSchema schema, @Nullable FirthException ifNe
   /** Throws if the table has never taken such rows. */
   static CheckedShare fromClient(Share share, Target target) {
     Frames.checkIdOfWrite(share.id());
+    if (share.basis().claim() == Basis.Claim.BEGUN) {
+      throw new FirthException(
+          ErrorCode.INVALID, "A write must be sent whole. Upgrade the client to 0.4.0 or later");
+    }
     requireSameHistory(share, target);
     try {
       return under(target.schema().specId(), share, target, null);
@@ -93,12 +97,14 @@ record CheckedShare(Share share, RowSchema schema, @Nullable FirthException ifNe
       throw new FirthException(
           ErrorCode.INVALID, table.ref() + " has no revision " + share.basis().revision());
     }
-    RowSchema schema = target.compiled().forShares(share.schemaId(), specId);
-    int bucket = share.bucket();
-    schema.check(
-        share.rows(),
-        share.rowCount(),
-        bucket < table.layout().buckets() ? bucket % table.firstBuckets() : bucket);
+    if (share.bucket() >= table.layout().buckets()) {
+      throw new FirthException(ErrorCode.INVALID, table.ref() + " has no bucket " + share.bucket());
+    }
+    // The sender may have chosen the bucket under any N that the table has had, so this goes by the
+    // first N, and the owner checks the rest. Under one bucket, any key passes.
+    int buckets = share.spread() ? 1 : table.firstBuckets();
+    RowSchema schema = target.compiled().forShares(share.schemaId(), specId, buckets);
+    schema.check(share.rows(), share.rowCount(), share.bucket() % buckets);
     return schema;
   }
 }

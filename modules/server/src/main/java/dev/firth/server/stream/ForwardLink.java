@@ -73,7 +73,7 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
     int length = Frames.LENGTH_BYTES;
     dialled
         .pipeline()
-        .addLast(new LengthFieldBasedFrameDecoder(Frames.HEAD_BYTES, 0, length, 0, length), this);
+        .addLast(new LengthFieldBasedFrameDecoder(Frames.ANSWER_BYTES, 0, length, 0, length), this);
     silence.begin(loop.nowMs());
     flush();
     opened.complete(true);

@@ -50,7 +50,7 @@ final class StreamConnection implements Link.Reader {
     this.channel = channel;
     isPeer = sender == Sender.PEER;
     link = Link.of(channel, this, server.slabs);
-    answers = new Answers(server, link, claim(), sender == Sender.FIRST_CLIENT);
+    answers = new Answers(server, link, claim());
     admission = new Admission(server, caller, answers, isPeer);
   }
 
@@ -137,7 +137,8 @@ final class StreamConnection implements Link.Reader {
       }
       switch (Frames.type(frame)) {
         case Frames.PING -> ping(tag);
-        case Frames.ASK -> admission.admit(Frames.getAsk(frame, server.tables), tag);
+        case Frames.ASK, Frames.SPREAD_ASK ->
+            admission.admit(Frames.getAsk(frame, server.tables), tag);
         default -> admission.admit(Frames.getShare(frame, server.tables), tag);
       }
     } catch (RuntimeException e) {

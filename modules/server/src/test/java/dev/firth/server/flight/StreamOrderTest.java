@@ -3,24 +3,21 @@ package dev.firth.server.flight;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.firth.rows.BucketRows;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
-import dev.firth.server.ingest.Receipt;
 import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Write;
 import dev.firth.tables.StreamTable;
-import dev.firth.wire.Answer;
-import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Basis;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -29,99 +26,112 @@ import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.Test;
 
 class StreamOrderTest {
-  private static final Answer ACK = new Answer.Ack(0, 1, 0, 1, false, "");
-  private static final Answer RETRY = new Answer.Refusal(ErrorCode.OVERLOADED, "");
-  private static final Answer FINAL = new Answer.Refusal(ErrorCode.ID_REUSED, "");
+  private static final int SPREAD = Write.SPREAD;
 
   private final StreamOrder order = new StreamOrder();
   private final Map<String, StreamOrder.Entry> entries = new HashMap<>();
   private final Target target = target();
 
   @Test
-  void aShareFollowsItsBucketsLastUnacknowledgedWrite() {
-    assertThat(send("a", 0)).containsExactly("-");
-    assertThat(send("b", 0, 1)).containsExactly("a", "-");
-    answer("b", List.of(0, 1), ACK, ACK);
-    assertThat(send("c", 0, 1)).containsExactly("a", "-");
-    answer("a", List.of(0), ACK);
-    answer("c", List.of(0, 1), ACK, ACK);
+  void aWriteFollowsItsBucketsLastUnsettledOne() {
+    assertThat(after("a", 0)).isEqualTo("-");
+    assertThat(after("b", 0)).isEqualTo("a");
+    assertThat(after("elsewhere", 1)).isEqualTo("-");
+    settle("b");
+    assertThat(after("c", 0)).isEqualTo("a");
+    List.of("a", "c", "elsewhere").forEach(this::settle);
 
     assertThat(order.size()).isZero();
-    assertThat(send("d", 0)).containsExactly("-");
+    assertThat(after("d", 0)).isEqualTo("-");
   }
 
   @Test
   void aRefusalBlocksItsBucketUntilEveryRefusedWriteIsSentAgain() {
     send("a", 0);
-    answer("a", List.of(0), RETRY);
+    refuseForNow("a");
 
     assertThatThrownBy(() -> send("b", 0)).hasMessageContaining("'a'");
-    assertThat(send("elsewhere", 1)).containsExactly("-");
-    assertThat(send("a", 0)).containsExactly("-");
+    assertThat(after("elsewhere", 1)).isEqualTo("-");
+    assertThat(after("a", 0)).isEqualTo("-");
     assertThatThrownBy(() -> send("c", 0)).hasMessageContaining("'b'");
-    assertThat(send("b", 0)).containsExactly("a");
-    assertThat(send("c", 0)).containsExactly("b");
+    assertThat(after("b", 0)).isEqualTo("a");
+    assertThat(after("c", 0)).isEqualTo("b");
   }
 
   @Test
-  void aFinalRefusalBlocksNothing() {
-    send("a", 0, 1);
-    answer("a", List.of(0, 1), RETRY, FINAL);
+  void aWriteBehindARefusedOneKeepsItsPlaceIfItIsSentAgainBeforeItsOwnAnswer() {
+    send("a", 0);
+    Place first = send("b", 0).place();
+    refuseForNow("a");
+    send("a", 0);
 
-    assertThat(send("b", 0, 1)).containsExactly("-", "-");
+    assertThat(send("b", 0).place()).isEqualTo(first);
   }
 
   @Test
-  void aHalfAcknowledgedWriteDoesNotWaitForThoseThatWaitForIt() {
-    send("a", 0, 1);
-    answer("a", List.of(0, 1), RETRY, ACK);
-    assertThatThrownBy(() -> send("b", 0, 1)).hasMessageContaining("'a'");
-
-    assertThat(send("a", 0, 1)).containsExactly("-", "-");
-    assertThat(send("b", 0, 1)).containsExactly("a", "-");
-  }
-
-  @Test
-  void anIdThatIsSentAgainAfterItsAnswerHasANewTicket() {
-    Place first = shares("a", 0).getFirst().place();
-    answer("a", List.of(0), ACK);
-    Place repeat = shares("a", 0).getFirst().place();
+  void aRepeatHasANewTicketAndGoesBehindItsFirstTry() {
+    Place first = send("a", 0).place();
+    Place repeat = send("a", 0).place();
 
     assertThat(repeat.ticket()).isNotIn(first.ticket(), Place.NO_TICKET);
-    assertThat(shares("b", 0).getFirst().place().afterTicket()).isEqualTo(repeat.ticket());
-  }
-
-  @Test
-  void aRepeatOfAWriteInFlightGoesBehindIt() {
-    Place first = shares("a", 0).getFirst().place();
-    Place repeat = shares("a", 0).getFirst().place();
-
-    assertThat(repeat.ticket()).isNotEqualTo(first.ticket());
     assertThat(repeat.afterTicket()).isEqualTo(first.ticket());
   }
 
-  private List<Share> shares(String id, Integer... buckets) {
-    List<BucketRows> parts =
-        Arrays.stream(buckets).map(b -> new BucketRows(b, 1, ByteBuffer.allocate(0))).toList();
-    StreamOrder.Sent sent = order.send(new Write(target, id, parts, 0));
-    entries.put(id, sent.entry());
-    return sent.shares();
+  @Test
+  void aSpreadWriteWaitsForEarlierOnesAndLaterOnesJoinIt() {
+    send("a", 0);
+    StreamOrder.Entry many = order.enter(write("many", SPREAD));
+    assertThat(order.mustWait(many)).isTrue();
+    settle("a");
+    assertThat(order.mustWait(many)).isFalse();
+    order.send(many);
+
+    Share joined = send("b", 1);
+    assertThat(joined.spread()).isTrue();
+    assertThat(joined.place().after()).isEqualTo("many");
+    assertThat(joined.bucket()).isEqualTo(write("many", SPREAD).home());
+
+    order.answered(many, false);
+    StreamOrder.Entry plain = order.enter(write("c", 1));
+    assertThat(order.mustWait(plain)).isTrue();
+    settle("b");
+    assertThat(order.share(plain, write("c", 1)).spread()).isFalse();
   }
 
-  /** Gives each share's {@code after}, or a dash. */
-  private List<String> send(String id, Integer... buckets) {
-    return shares(id, buckets).stream()
-        .map(share -> share.place().after())
-        .map(after -> after == null ? "-" : after)
-        .toList();
+  @Test
+  void aSpreadWriteDoesNotPassARefusedOneOfAnyBucket() {
+    send("a", 1);
+    refuseForNow("a");
+    assertThatThrownBy(() -> send("many", SPREAD)).hasMessageContaining("'a'");
+
+    assertThat(send("a", 1).spread()).isFalse();
+    settle("a");
+    assertThat(after("many", SPREAD)).isEqualTo("-");
   }
 
-  private void answer(String id, List<Integer> buckets, Answer... answers) {
-    order.answered(
-        entries.get(id),
-        buckets,
-        List.of(answers),
-        Receipt.of(id, List.of(answers)).asksForRetry());
+  private Write write(String id, int bucket) {
+    return new Write(target, id, bucket, 1, ByteBuffer.allocate(0), Basis.Claim.NEW);
+  }
+
+  private Share send(String id, int bucket) {
+    StreamOrder.Entry entry = order.enter(write(id, bucket));
+    entries.put(id, entry);
+    assertThat(order.mustWait(entry)).isFalse();
+    order.send(entry);
+    return order.share(entry, write(id, bucket));
+  }
+
+  /** Sends a write, and gives its {@code after} or a dash. */
+  private String after(String id, int bucket) {
+    return Objects.requireNonNullElse(send(id, bucket).place().after(), "-");
+  }
+
+  private void settle(String id) {
+    order.answered(entries.get(id), false);
+  }
+
+  private void refuseForNow(String id) {
+    order.answered(entries.get(id), true);
   }
 
   private static Target target() {

@@ -6,6 +6,7 @@ import dev.firth.rows.format.Bytes;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.server.net.BodyBudget;
+import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
@@ -13,7 +14,6 @@ import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -38,7 +38,7 @@ class SwellingWritesTest {
     assertThat(convert(ROW_BYTES)).isCompleted();
     TableRef table = new TableRef(new UUID(1, 1), new TableName("a", "t"));
     Share share = new Share(table, 0, "w:1", Place.ALONE, 0, 1, ByteBuffer.allocate(ROW_BYTES));
-    var _ = intake.submit(List.of(share), LATER);
+    var _ = intake.submit(share, LATER);
 
     assertThat(Futures.cause(convert(ROW_BYTES).exceptionNow()))
         .isInstanceOfSatisfying(
@@ -73,7 +73,7 @@ class SwellingWritesTest {
   }
 
   private CompletableFuture<Write> convert(long rowBytes) {
-    return intake.convert(BODY_BYTES, () -> new Write(null, "w:1", List.of(), rowBytes), LATER);
+    return intake.convert(BODY_BYTES, () -> writeOf(rowBytes), LATER);
   }
 
   private Thread growing(Runnable then) {
@@ -86,9 +86,13 @@ class SwellingWritesTest {
                       () -> {
                         new Bytes(0).extend(8 << 20);
                         then.run();
-                        return new Write(null, "w:1", List.of(), 0);
+                        return writeOf(0);
                       },
                       LATER);
             });
+  }
+
+  private static Write writeOf(long bytes) {
+    return new Write(null, "w:1", 0, 1, ByteBuffer.allocate((int) bytes), Basis.Claim.NEW);
   }
 }

@@ -89,11 +89,6 @@ abstract class StreamFixture {
     }
 
     @Override
-    public long waitedMs() {
-      return 0;
-    }
-
-    @Override
     public void readLate(long delayMs) {}
 
     @Override

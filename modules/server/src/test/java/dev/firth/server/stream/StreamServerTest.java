@@ -30,8 +30,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class StreamServerTest extends StreamFixture {
   @Test
@@ -259,11 +257,10 @@ class StreamServerTest extends StreamFixture {
     assertThat(answers(other)).isEqualTo(Map.of(1, "forbidden"));
   }
 
-  @ParameterizedTest
-  @CsvSource({"CLIENT, 10, 6", "FIRST_CLIENT, 3, 2"})
-  void senderHearsThatItsSlowFrameIsArrivingInFramesThatItKnows(Sender kind, byte life, byte ack) {
+  @Test
+  void senderHearsThatItsSlowFrameIsArriving() {
     EmbeddedChannel slow = new EmbeddedChannel();
-    server.accept(slow, Caller.UNRESTRICTED, kind);
+    server.accept(slow, Caller.UNRESTRICTED, Sender.CLIENT);
     ByteBuf bytes = frame(1, share("w:1"));
     List<Byte> types = new ArrayList<>();
     for (int piece : List.of(10, 10, 10, bytes.readableBytes() - 30)) {
@@ -275,6 +272,6 @@ class StreamServerTest extends StreamFixture {
       }
     }
 
-    assertThat(types).containsExactly(life, life, ack);
+    assertThat(types).containsExactly(Frames.PONG, Frames.PONG, Frames.ADVISING_ACK);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.firth.client.route.Nodes;
 import dev.firth.client.route.Route;
+import dev.firth.client.stream.Payload;
 import dev.firth.client.stream.Session;
 import dev.firth.client.stream.Write;
 import dev.firth.cluster.BucketMap;
@@ -116,8 +117,9 @@ final class Robots {
     int rounds = Math.ceilDiv(robots.size() - bucket.number, buckets);
     Robot robot = robots.get(bucket.number + buckets * world.random().nextInt(rounds));
     String id = "r" + robot.key() + ":" + robot.numbers().merge(bucket.table.name(), 1L, Long::sum);
-    Write write = new Write(id, 0, new Ending(bucket, bytes));
-    write.add(requireNonNull(robot.process().routes().get(bucket)), 1, row(robot.key(), bytes));
+    Route route = requireNonNull(robot.process().routes().get(bucket));
+    Payload payload = new Payload(route, buckets, 1, row(robot.key(), bytes));
+    Write write = new Write(id, payload, new Ending(bucket, bytes));
     world.trace(() -> "client makes " + id + " " + bucket);
     bucket.sent(id, world.nowMs());
     robot.session().submit(write);

@@ -3,6 +3,7 @@ package dev.firth.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.client.route.Route;
+import dev.firth.client.stream.Payload;
 import dev.firth.client.stream.Write;
 import dev.firth.cluster.BucketMap;
 import dev.firth.sim.Rig;
@@ -21,11 +22,8 @@ import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Nodes with costs, a table, and writes of rows of 500 bytes for a Java client's session. */
@@ -69,32 +67,27 @@ abstract class JavaClientStory {
 
   Write write(int number, int rowCount, int keys, List<Route> routes) {
     long madeAtMs = world.nowMs();
-    Write write =
-        new Write(
-            "w:" + number,
-            0,
-            new Write.Listener() {
-              @Override
-              public void acknowledged(Write done, List<Answer.Ack> acks) {
-                acknowledged++;
-                longestWaitMs = Math.max(longestWaitMs, world.nowMs() - madeAtMs);
-              }
+    List<Integer> all =
+        IntStream.range(0, rowCount).mapToObj(row -> (number + row % keys) % ROWS).toList();
+    int first = BucketHash.bucket(BucketHash.ofLong(all.getFirst()), routes.size());
+    Payload payload =
+        new Payload(
+            routes.get(first), keys == 1 ? routes.size() : Payload.SPREAD, rowCount, rows(all));
+    return new Write(
+        "w:" + number,
+        payload,
+        new Write.Listener() {
+          @Override
+          public void acknowledged(Write done, List<Answer.Ack> acks) {
+            acknowledged++;
+            longestWaitMs = Math.max(longestWaitMs, world.nowMs() - madeAtMs);
+          }
 
-              @Override
-              public void refused(Write done, Answer.Refusal refusal) {
-                refusals.add(refusal.message());
-              }
-            });
-    Map<Integer, List<Integer>> keysByBucket =
-        IntStream.range(0, rowCount)
-            .mapToObj(row -> (number + row % keys) % ROWS)
-            .collect(
-                Collectors.groupingBy(
-                    key -> BucketHash.bucket(BucketHash.ofLong(key), routes.size()),
-                    TreeMap::new,
-                    Collectors.toList()));
-    keysByBucket.forEach((bucket, own) -> write.add(routes.get(bucket), own.size(), rows(own)));
-    return write;
+          @Override
+          public void refused(Write done, Answer.Refusal refusal) {
+            refusals.add(refusal.message());
+          }
+        });
   }
 
   static ByteBuffer rows(List<Integer> keys) {
