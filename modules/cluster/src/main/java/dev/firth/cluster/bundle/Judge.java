@@ -121,15 +121,15 @@ final class Judge {
       PendingWrite write, List<BucketRows> pieces, Map<Integer, Promise.Seen> seen) {
     int stub = write.sent.place().stub();
     boolean lostAnswer =
-        pieces.stream().allMatch(p -> Repeats.wasSentAs(requireNonNull(seen.get(p.bucket())), stub));
+        pieces.stream()
+            .allMatch(p -> Repeats.wasSentAs(requireNonNull(seen.get(p.bucket())), stub));
     return pieces.stream()
         .map(
             piece ->
                 Repeats.ack(
                     requireNonNull(seen.get(piece.bucket())),
                     piece.rowCount(),
-                    lostAnswer,
-                    Answer.Ack.UNNAMED_OWNER))
+                    lostAnswer, write.owners.get(requireNonNull(write.split).pieces().indexOf(piece)).url()))
         // The halves of a bucket that has been split since have one answer between them.
         .distinct()
         .toList();
