@@ -237,11 +237,6 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
-  public long waitedMs() {
-    return current.ingest.waitedMs();
-  }
-
-  @Override
   public void readLate(long delayMs) {
     current.ingest.readLate(delayMs);
   }

@@ -68,9 +68,6 @@ public interface Writes {
   /** The loop's time before which the log will close a segment only if it is full. */
   long nextSegmentMs();
 
-  /** The longest that a share has now been waiting for this node to have room for it. */
-  long waitedMs();
-
   /** Tells the flow controller that bytes have just waited this long to be read. */
   void readLate(long delayMs);
 

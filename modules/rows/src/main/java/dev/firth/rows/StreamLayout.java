@@ -95,11 +95,7 @@ public record StreamLayout(
 
   /** How the bucket key is spelled in a write ID. */
   public Home.KeyText keyText() {
-    return switch (schema().findType(keyFieldId).typeId()) {
-      case INTEGER, LONG -> Home.KeyText.INTEGER;
-      case UUID -> Home.KeyText.UUID;
-      default -> Home.KeyText.STRING;
-    };
+    return Home.KeyText.ofType(schema().findType(keyFieldId).toString());
   }
 
   /** The current schema. */

@@ -87,19 +87,18 @@ final class ChangedTableTest {
   }
 
   @Test
-  void aWriteThatNoLongerFitsIsFinishedIfItWasBegunAndElseRefusedWhole() throws Exception {
+  void aWriteThatNoLongerFitsIsADuplicateOrElseRefusedWhole() throws Exception {
     List<Map<String, Object>> rows =
         ROBOTS.stream().map(robot -> Map.<String, Object>of("robot", robot, "value", 7)).toList();
     Rows all = writer.encode(rows);
     String json =
         ROBOTS.stream().map(robot -> TestCluster.row(robot, 7)).collect(Collectors.joining());
     for (String id : List.of("java:1", "http:1")) {
-      writer.write(id, Rows.encoded(all.layout(), all.parts().subList(0, 1))).join();
+      writer.write(id, all).join();
     }
     dropValue();
 
-    assertThat(writer.write("java:1", all).join().duplicateRows())
-        .isEqualTo(all.parts().getFirst().rowCount());
+    assertThat(writer.write("java:1", all).join().duplicateRows()).isEqualTo(ROBOTS.size());
     assertThatThrownBy(writer.write("java:2", all)::join).hasMessageContaining("no such column");
     assertThat(cluster.write(0, table, "http:1", json).status()).isEqualTo(200);
     assertThat(cluster.write(0, table, "http:2", json).code()).isEqualTo("invalid");

@@ -89,8 +89,7 @@ public record Write(
   /** The bucket of its ID, whose owner is the best to coordinate it. */
   public int home() {
     StreamLayout layout = target.table().layout();
-    String keyType = layout.schema().findType(layout.keyFieldId()).toString();
-    return Home.of(id, Home.KeyText.ofType(keyType), layout.buckets());
+    return Home.of(id, layout.keyText(), layout.buckets());
   }
 
   /** The answer to a write that was only to be compared, and whose ID is new. */
