@@ -109,14 +109,14 @@ final class ChangedTableTest {
   }
 
   @Test
-  void aWriteThatOneBucketRefusesIsNotFinishedThoughAnotherHasItsShare() throws Exception {
+  void otherRowsThatNoLongerFitAddNothingThoughSomeOfThemAreARepeat() throws Exception {
     Map<Integer, String> byBucket = new TreeMap<>();
     ROBOTS.forEach(robot -> byBucket.put(writer.layout().bucketOf(robot), robot));
     List<String> robots = List.copyOf(byBucket.values());
     String same = robots.get(0);
     String changed = robots.get(1);
     String added = robots.get(2);
-    for (String id : List.of("java:1", "http:1")) {
+    for (String id : List.of(same + ":1", same + ":2")) {
       writer.write(id, List.of(valued(same, 7), valued(changed, 7))).join();
     }
     Rows other = writer.encode(List.of(valued(same, 7), valued(changed, 8), valued(added, 8)));
@@ -124,10 +124,10 @@ final class ChangedTableTest {
         TestCluster.row(same, 7) + TestCluster.row(changed, 8) + TestCluster.row(added, 8);
     dropValue();
 
-    assertThatThrownBy(writer.write("java:1", other)::join).hasMessageContaining("other rows");
-    assertThat(cluster.write(0, table, "http:1", json).code()).isEqualTo("id_reused");
+    assertThatThrownBy(writer.write(same + ":1", other)::join).hasMessageContaining("other rows");
+    assertThat(cluster.write(0, table, same + ":2", json).code()).isEqualTo("id_reused");
 
-    assertThat(writer.written(added, List.of("java:1", "http:1"))).containsExactly(false, false);
+    assertThat(writer.written(added, List.of(same + ":1", same + ":2"))).containsExactly(false, false);
   }
 
   private static Map<String, Object> valued(String robot, int value) {

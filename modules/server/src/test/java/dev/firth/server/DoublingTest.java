@@ -159,9 +159,8 @@ class DoublingTest {
       writer.send("w:2", robots);
 
       JsonNode retried = writer.read().get("parts");
-      assertThat(retried).hasSize(1);
-      assertThat(retried.at("/0/duplicate").asBoolean()).isTrue();
-      assertThat(retried.at("/0/rows").asInt()).isEqualTo(robots.length);
+      assertThat(retried.findValuesAsText("duplicate")).containsOnly("true");
+      assertThat(retried.findValues("rows").stream().mapToInt(JsonNode::asInt).sum()).isEqualTo(robots.length);
       assertThat(writer.read().at("/error/code").asText()).isEqualTo("id_reused");
       assertThat(writer.read().findValuesAsText("duplicate")).hasSize(4).containsOnly("false");
     }

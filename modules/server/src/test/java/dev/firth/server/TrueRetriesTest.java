@@ -138,13 +138,13 @@ class TrueRetriesTest {
   void repeatsOfManyKeysThatAreComparedAgainEndInOrderAndAddNothing() throws Exception {
     client.catalog().createTable("t.spool", "robot string not null, v double", "robot", 4);
     client.table("t.spool").write("w:1", rows(8, Math.PI)).join();
-    client.table("t.spool").write("w:2", rows(1, Math.PI)).join();
+    client.table("t.spool").write("r0:2", rows(1, Math.PI)).join();
     makeItAFloat("spool");
     FirthClient later = cluster.client(0, null);
     TableWriter table = later.table("t.spool");
 
     var repeat = table.write("w:1", rows(8, Math.PI));
-    var wider = table.write("w:2", rows(8, Math.PI));
+    var wider = table.write("r0:2", rows(8, Math.PI));
     var other = table.write("w:1", rows(8, Math.nextUp(Math.PI)));
     table.write("w:3", rows(8, 0)).join();
 
@@ -152,7 +152,7 @@ class TrueRetriesTest {
     assertThat(List.of(wider, other)).allMatch(CompletableFuture::isCompletedExceptionally);
     for (int robot = 1; robot < 8; robot++) {
       if (table.layout().bucketOf("r" + robot) != table.layout().bucketOf("r0")) {
-        assertThat(table.written("r" + robot, List.of("w:2"))).containsExactly(false);
+        assertThat(table.written("r" + robot, List.of("r0:2"))).containsExactly(false);
       }
     }
     assertThatThrownBy(later::close).hasMessageContaining("2 writes failed");

@@ -104,7 +104,7 @@ class WholeWriteTest {
 
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void newRowsBesidePartedOnesAreWrittenOnlyIfThoseAreARetry(boolean java, boolean retry)
+  void afterADoublingOnlyTheVerySameRowsAreARetry(boolean java, boolean retry)
       throws Exception {
     String name = "parted_" + java + "_" + retry;
     cluster.createTable("t." + name, 16);
@@ -114,7 +114,7 @@ class WholeWriteTest {
       TableWriter doubled = client.table("t.like_" + name);
       List<String> keys = Stream.of(0, 16, 1).map(bucket -> keyIn(doubled, bucket)).toList();
       TableWriter writer = client.table("t." + name);
-      writer.write("w:1", rows(keys.subList(0, 2), 1)).join();
+      writer.write("w@0:1", rows(keys.subList(0, 2), 1)).join();
       String update =
           """
           {"requirements": [], "updates": [{"action": "set-properties", "updates": {"firth.buckets": "32"}}]}
@@ -125,23 +125,23 @@ class WholeWriteTest {
                   .status())
           .isEqualTo(200);
 
-      int value = retry ? 1 : 2;
+      List<String> sent = retry ? keys.subList(0, 2) : keys;
       boolean taken;
       if (java) {
-        taken = catchThrowable(() -> writer.write("w:1", rows(keys, value)).join()) == null;
+        taken = catchThrowable(() -> writer.write("w@0:1", rows(sent, 1)).join()) == null;
       } else {
-        String body = keys.stream().map(key -> row(key, value)).collect(Collectors.joining());
+        String body = sent.stream().map(key -> row(key, 1)).collect(Collectors.joining());
         TestCluster.Reply reply;
         do {
           reply =
               cluster.write(
-                  1, "t." + name, "w:1", body, "Authorization", "Bearer " + TOKENS.forNode());
+                  1, "t." + name, "w@0:1", body, "Authorization", "Bearer " + TOKENS.forNode());
         } while (reply.status() == 503);
         taken = reply.status() == 200;
       }
 
       assertThat(taken).isEqualTo(retry);
-      assertThat(writer.written(keys.getLast(), List.of("w:1"))).containsExactly(retry);
+      assertThat(writer.written(keys.getLast(), List.of("w@0:1"))).containsExactly(false);
     } finally {
       var _ = catchThrowable(client::close);
     }

@@ -27,7 +27,7 @@ class BoundTokenTest extends StreamFixture {
   }
 
   private static Share following(String id, String after) {
-    Place place = new Place(Place.NO_TICKET, after, Place.NO_TICKET);
+    Place place = new Place(2, after, 1);
     return new Share(TABLE, 0, id, place, 0, 1, share(id).rows());
   }
 }
