@@ -70,7 +70,7 @@ class Handler(BaseHTTPRequestHandler):
             "revision": 1,
             "schema": {"type": "struct", "fields": [ROBOT]},
             "nodes": [{"url": node.url} for node in cluster],
-            "buckets": [{"bucket": 0, "url": cluster[0].url}],
+            "buckets": [{"bucket": 0, "url": cluster[0].url}] if "/buckets" in self.path else 1,
         }
         body = json.dumps({"alive": True, "accepted": True, **STATUS, **table}).encode()
         self.wfile.write(b"HTTP/1.1 200 OK\r\ncontent-length: %d\r\n\r\n%b" % (len(body), body))

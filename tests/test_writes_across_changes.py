@@ -74,7 +74,7 @@ def test_a_backlog_of_bad_batches_holds_up_no_good_write(
         writer.close()
 
 
-def test_no_write_is_finished_under_an_unwritable_spec(
+def test_more_rows_under_a_used_id_are_refused_after_an_unwritable_spec(
     cluster: DevCluster, table: str, live: Any
 ) -> None:
     def add_spec(transform: str, field_id: int, *more: dict[str, Any]) -> None:
@@ -85,12 +85,16 @@ def test_no_write_is_finished_under_an_unwritable_spec(
         assert cluster.request("POST", path, {"requirements": [], "updates": updates})[0] == 200
 
     rows = [{"key": "a", "n": 1}, {"key": "b", "n": -(2**31)}]
-    with firth.Client(cluster.url).writer(table) as writer:
-        writer.write(rows[:1], "begun").result()
-        add_spec("identity", 100)
-        add_spec("truncate[10]", 1001, {"action": "set-default-spec", "spec-id": -1})
+    writer = firth.Client(cluster.url).writer(table)
+    writer.write(rows[:1], "used").result()
+    add_spec("identity", 100)
+    add_spec("truncate[10]", 1001, {"action": "set-default-spec", "spec-id": -1})
 
-        writer.wait_visible(writer.write(pa.Table.from_pylist(rows, SCHEMA), "begun"))
+    writer.write(pa.Table.from_pylist(rows, SCHEMA), "used")
+
+    writer.wait_visible(writer.write(rows[:1]))
+    with pytest.raises(firth.FirthError, match="used for other rows"):
+        writer.close()
 
 
 def test_a_csv_pipe_follows_a_widened_column(cluster: DevCluster, table: str, live: Any) -> None:
@@ -106,21 +110,20 @@ def test_a_csv_pipe_follows_a_widened_column(cluster: DevCluster, table: str, li
     assert sorted(cluster.read(table, 2)["n"].to_pylist()) == [1, 5_000_000_000]
 
 
-def test_the_rest_of_a_begun_write_overtakes_no_outdated_one(
+def test_a_write_of_several_keys_overtakes_no_outdated_one(
     cluster: DevCluster, table: str, live: Any
 ) -> None:
-    """The earlier tries had only one of the keys, as after a client that sent share by share."""
     client = firth.Client(cluster.url)
     writers = [client.writer(table) for _ in range(6)]
     rows = [{"key": "a", "n": 2}, {"key": "b", "n": 2}]
-    for n, writer in enumerate(writers):
-        writer.write(rows[:1], f"begun:{n}").result()
+    for writer in writers:
+        writer.write(rows[:1]).result()
     live.update_schema().add_column("added", LongType()).commit()
 
-    for n, writer in enumerate(writers):
+    for writer in writers:
         with writer:
             first = writer.write({"key": "b", "n": 1})
-            second = writer.write(rows, f"begun:{n}")
+            second = writer.write(pa.Table.from_pylist(rows, SCHEMA))
 
         (earlier,) = first.result().parts
         (later,) = (part for part in second.result().parts if part.bucket == earlier.bucket)
