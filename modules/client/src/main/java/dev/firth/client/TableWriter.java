@@ -1,10 +1,14 @@
 package dev.firth.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.net.IoThread;
-import dev.firth.client.stream.Reviser;
+import dev.firth.client.stream.Payload;
+import dev.firth.client.stream.Source;
 import dev.firth.client.stream.Write;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
@@ -22,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * blocks while the client has too much in flight. The write is then retried, with the same ID and
  * bytes, until it is durable, refused for good, or {@link ClientSettings#giveUpAfter} has passed.
  * In that last case its code allows a retry, and it may or may not be in the table. A refusal says
- * if any of the rows were written, or may have been.
+ * if the rows were written, or may have been.
  *
  * <p>A bucket's writes are committed, and their futures completed, in the order of the calls.
  * Futures complete on an I/O thread, so what is chained to them must not block.
@@ -35,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableWriter {
   private static final int IDS_PER_REQUEST = 1000;
+  private static final int COMPARED_AT_ONCE = 64;
   private static final long POLL_MS = 200;
 
   private final KnownTable table;
@@ -82,7 +87,7 @@ public final class TableWriter {
   }
 
   public CompletableFuture<WriteResult> write(Rows rows) {
-    return write(nextId(), rows);
+    return write(ids.next(table, rows.bucket(), rows.layout().buckets()), rows);
   }
 
   public CompletableFuture<WriteResult> write(String id, Iterable<?> rows) {
@@ -94,12 +99,32 @@ public final class TableWriter {
     return submit(id, rows);
   }
 
-  /** The same as {@link #write(String, Rows)}, for callers that mark their repeats. */
-  public CompletableFuture<WriteResult> resend(String id, Rows rows) {
-    return write(id, rows);
+  /**
+   * Which of these writes, which all hold this key, are durable with these very rows; in the map's
+   * order. The rows under used IDs are sent to be compared, and nothing is written.
+   */
+  public List<Boolean> written(Object key, Map<String, Rows> writes) {
+    List<Map.Entry<String, Rows>> all = List.copyOf(writes.entrySet());
+    all.forEach(write -> requireOwn(write.getValue()));
+    List<Boolean> used = written(key, all.stream().map(Map.Entry::getKey).toList());
+    List<CompletableFuture<Boolean>> same = new ArrayList<>(all.size());
+    for (int i = 0; i < all.size(); i++) {
+      if (i >= COMPARED_AT_ONCE) {
+        Waits.result(same.get(i - COMPARED_AT_ONCE));
+      }
+      Rows rows = all.get(i).getValue();
+      same.add(
+          used.get(i) && !rows.parts().isEmpty()
+              ? new OtherForms(table, api, outbox, all.get(i).getKey()).isWritten(rows)
+              : CompletableFuture.completedFuture(false));
+    }
+    return same.stream().map(Waits::result).toList();
   }
 
-  /** Which of these IDs, all of writes that hold this key, are durable; in the order given. */
+  /**
+   * Which of these IDs, all of writes that hold this key, have been used by a durable write; in the
+   * order given. That write may have had other rows: see {@link #written(Object, Map)}.
+   */
   public List<Boolean> written(Object key, List<String> ids) {
     try {
       return written(layout(), key, ids);
@@ -144,69 +169,76 @@ public final class TableWriter {
     for (JsonNode bucket : buckets) {
       committed[bucket.path("bucket").asInt()] = bucket.path("committed").asLong();
     }
-    // A share is committed whole. A duplicate has no offset only if it is long committed.
+    // A write is committed whole. A duplicate has no offset only if it is long committed.
     return write.parts().stream().allMatch(part -> part.offset() < committed[part.bucket()]);
+  }
+
+  private void requireOwn(Rows rows) {
+    if (!rows.layout().table().equals(table.route(0).table())) {
+      throw new IllegalArgumentException("The rows were encoded for another table");
+    }
   }
 
   private CompletableFuture<WriteResult> submit(String id, Rows rows) {
     Frames.checkIdOfWrite(id);
-    if (!rows.layout().table().equals(table.route(0).table())) {
-      throw new IllegalArgumentException("The rows were encoded for another table");
-    } else if (rows.parts().isEmpty()) {
+    requireOwn(rows);
+    if (rows.parts().isEmpty()) {
       return CompletableFuture.completedFuture(new WriteResult(id, List.of()));
     }
-    Ending ending = new Ending(rows);
+    Ending ending = new Ending(id, rows);
     // Rows that were built before a change would be turned back, with all that are under way.
-    ending.encodeAgain(Integer.MAX_VALUE);
-    Write write = new RowsSplitter(table, api, () -> ending.all, table::route).newWrite(id, ending);
-    if (rows.source() != null) {
-      write.reviseWith(ending, rows.source().bytes());
-    }
+    Payload latest = ending.isBehind() ? ending.encodeAgain() : null;
+    Write write = new Write(id, latest == null ? ending.payload() : latest, ending);
+    write.follow(ending, rows.source() == null ? 0 : rows.source().bytes());
     outbox.submit(write);
     return ending.result;
   }
 
-  private final class Ending implements Write.Listener, Reviser {
+  private final class Ending implements Write.Listener, Source {
     final CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    private final String id;
     private Rows all;
     private TableLayout tried;
     private Answer.@Nullable Refusal misfit;
 
-    Ending(Rows all) {
-      this.all = all;
+    Ending(String id, Rows all) {
+      this.id = id;
+      // The parts need not be kept beside their joined copy.
+      this.all =
+          all.parts().size() == 1
+              ? all
+              : new Rows(all.layout(), List.of(all.joined()), null, all.source());
       this.tried = all.layout();
     }
 
-    @Override
-    public int revision() {
-      return all.layout().revision();
+    /** Rows that were given encoded name no revision, since they cannot be encoded for another. */
+    Payload payload() {
+      return table.payload(
+          id, all, all.source() == null ? 0 : all.layout().revision(), Basis.Claim.NEW);
     }
 
     @Override
-    public int schemaId() {
-      return all.layout().schemaId();
+    public boolean refresh() {
+      table.refresh(api);
+      return !table.isGone();
     }
 
     @Override
     public boolean isBehind() {
-      return table.layout(api).isAfter(tried);
+      return all.source() != null && table.layout(api).isAfter(tried);
     }
 
     @Override
-    public boolean encodeAgain(int buckets) {
-      TableLayout latest = table.layout(api);
-      Rows.Source source = all.source();
-      if (source == null || !latest.isAfter(tried) || latest.buckets() > buckets) {
-        return false;
-      }
-      tried = latest;
+    public @Nullable Payload encodeAgain() {
+      tried = table.layout(api);
       try {
-        all = source.encode(latest);
+        all = requireNonNull(all.source()).encode(tried);
         misfit = null;
+        return payload();
       } catch (FirthException e) {
         misfit = new Answer.Refusal(e.code(), e.getMessage());
+        return null;
       }
-      return misfit == null;
     }
 
     @Override
@@ -224,6 +256,11 @@ public final class TableWriter {
 
     @Override
     public void acknowledged(Write write, List<Answer.Ack> acks) {
+      Answer.Refusal wentBack = outbox.offsets.check(table, write.number(), acks);
+      if (wentBack != null) {
+        refused(write, wentBack);
+        return;
+      }
       outbox.ended(write, null);
       result.complete(new WriteResult(write.id(), acks));
     }

@@ -45,6 +45,22 @@ class OutcomesTest {
   }
 
   @Test
+  void aClusterThatHasGoneBackIsReportedOnce() {
+    try (FirthClient client = FirthClient.connect(cluster.settings())) {
+      TableWriter table = client.table(TABLE);
+      List<Object> rows = List.of(Map.of("robot", "r"));
+      table.write("r:1", rows).join();
+      table.write("r:2", rows).join();
+      table.write("r:1", rows).join();
+      cluster.goBack();
+
+      assertThatThrownBy(table.write("r:3", rows)::join).hasMessageContaining("gone back");
+      assertThatThrownBy(client::flush).hasMessageContaining("gone back");
+      table.write("r:1", rows).join();
+    }
+  }
+
+  @Test
   void aCursorIsReadOnceThoughTheSchemaIsLookedUpAgain() {
     try (FirthClient client = FirthClient.connect(cluster.settings())) {
       TableWriter table = client.table(TABLE);
@@ -108,15 +124,6 @@ class OutcomesTest {
     assertThat(failureOf(table.write("never sent", oneRowIn(table, 0))).code())
         .isEqualTo(ErrorCode.UNAUTHENTICATED);
     assertThat(cluster.log(0)).containsExactly("sent");
-  }
-
-  @Test
-  void aRefusalNamesTheBucketsThatWereWritten() {
-    cluster.refusals = share -> share.bucket() == 1 ? ErrorCode.ID_REUSED : null;
-    TableWriter table = FirthClient.connect(cluster.settings()).table(TABLE);
-
-    assertThat(failureOf(table.write("w:1", oneRowIn(table, 0, 1, 3))))
-        .hasMessageEndingWith("Its rows for buckets [0, 3] were written");
   }
 
   @Test
@@ -193,13 +200,14 @@ class OutcomesTest {
   }
 
   @Test
-  void aShareOfTooManyPartitionsRefusesTheWholeWrite() {
+  void aWriteOfTooManyPartitionsIsRefusedWhateverItsKeys() {
     cluster.columns = "robot string not null, day date";
     cluster.partitionFields = "{\"source-id\": 2, \"transform\": \"month\"}";
     try (FirthClient client = FirthClient.connect(cluster.settings())) {
       RowsBuilder rows = new RowsBuilder(client.table(TABLE).layout());
       for (int n = 0; n < 20_000; n++) {
-        rows.add(Map.of("robot", "r", "day", LocalDate.EPOCH.plusMonths(n / 2).plusDays(n % 2)));
+        rows.add(
+            Map.of("robot", "r" + n, "day", LocalDate.EPOCH.plusMonths(n / 2).plusDays(n % 2)));
       }
 
       assertThatThrownBy(() -> rows.add(Map.of("robot", "r", "day", LocalDate.of(1969, 12, 31))))

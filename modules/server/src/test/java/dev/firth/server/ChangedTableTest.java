@@ -87,19 +87,18 @@ final class ChangedTableTest {
   }
 
   @Test
-  void aWriteThatNoLongerFitsIsFinishedIfItWasBegunAndElseRefusedWhole() throws Exception {
+  void aWriteThatNoLongerFitsIsADuplicateOrElseRefusedWhole() throws Exception {
     List<Map<String, Object>> rows =
         ROBOTS.stream().map(robot -> Map.<String, Object>of("robot", robot, "value", 7)).toList();
     Rows all = writer.encode(rows);
     String json =
         ROBOTS.stream().map(robot -> TestCluster.row(robot, 7)).collect(Collectors.joining());
     for (String id : List.of("java:1", "http:1")) {
-      writer.write(id, Rows.encoded(all.layout(), all.parts().subList(0, 1))).join();
+      writer.write(id, all).join();
     }
     dropValue();
 
-    assertThat(writer.write("java:1", all).join().duplicateRows())
-        .isEqualTo(all.parts().getFirst().rowCount());
+    assertThat(writer.write("java:1", all).join().duplicateRows()).isEqualTo(ROBOTS.size());
     assertThatThrownBy(writer.write("java:2", all)::join).hasMessageContaining("no such column");
     assertThat(cluster.write(0, table, "http:1", json).status()).isEqualTo(200);
     assertThat(cluster.write(0, table, "http:2", json).code()).isEqualTo("invalid");
@@ -110,14 +109,14 @@ final class ChangedTableTest {
   }
 
   @Test
-  void aWriteThatOneBucketRefusesIsNotFinishedThoughAnotherHasItsShare() throws Exception {
+  void otherRowsThatNoLongerFitAddNothingThoughSomeOfThemAreARepeat() throws Exception {
     Map<Integer, String> byBucket = new TreeMap<>();
     ROBOTS.forEach(robot -> byBucket.put(writer.layout().bucketOf(robot), robot));
     List<String> robots = List.copyOf(byBucket.values());
     String same = robots.get(0);
     String changed = robots.get(1);
     String added = robots.get(2);
-    for (String id : List.of("java:1", "http:1")) {
+    for (String id : List.of(same + ":1", same + ":2")) {
       writer.write(id, List.of(valued(same, 7), valued(changed, 7))).join();
     }
     Rows other = writer.encode(List.of(valued(same, 7), valued(changed, 8), valued(added, 8)));
@@ -125,10 +124,10 @@ final class ChangedTableTest {
         TestCluster.row(same, 7) + TestCluster.row(changed, 8) + TestCluster.row(added, 8);
     dropValue();
 
-    assertThatThrownBy(writer.write("java:1", other)::join).hasMessageContaining("other rows");
-    assertThat(cluster.write(0, table, "http:1", json).code()).isEqualTo("id_reused");
+    assertThatThrownBy(writer.write(same + ":1", other)::join).hasMessageContaining("other rows");
+    assertThat(cluster.write(0, table, same + ":2", json).code()).isEqualTo("id_reused");
 
-    assertThat(writer.written(added, List.of("java:1", "http:1"))).containsExactly(false, false);
+    assertThat(writer.written(added, List.of(same + ":1", same + ":2"))).containsExactly(false, false);
   }
 
   private static Map<String, Object> valued(String robot, int value) {

@@ -9,6 +9,7 @@ import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
 import dev.firth.server.auth.Tokens;
+import dev.firth.wire.Home;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A write of several keys that is refused for one of its shares leaves none of them behind. */
+/** A write of several keys that is refused for some of its rows leaves none of them behind. */
 @Timeout(120)
 class WholeWriteTest {
   private static final Tokens TOKENS = new Tokens("a secret that is long enough for a test");
@@ -67,8 +68,10 @@ class WholeWriteTest {
 
       assertThat(reply.text()).contains("id_reused").doesNotContain("were written");
       for (String key : keys) {
-        int bucket = writer.encode(List.of(Map.of("robot", key))).parts().getFirst().bucket();
-        assertThat(writer.written(key, List.of("w:1"))).containsExactly(bucket == used);
+        int bucket = writer.layout().bucketOf(key);
+        int home = Home.of("w:1", Home.KeyText.STRING, 16);
+        assertThat(writer.written(key, List.of("w:1")))
+            .containsExactly(bucket == used || bucket == home);
       }
     }
   }
@@ -85,7 +88,6 @@ class WholeWriteTest {
       for (int n = 0; n < 8; n++) {
         String id = "w:" + n;
         writer.write(id, List.of(same, Map.of("robot", changed))).join();
-        // So large a part asks for room first, and is sent after the duplicate's answer.
         List<Map<String, ?>> rows =
             new ArrayList<>(Collections.nCopies(200_000, Map.of("robot", added, "value", 1)));
         rows.addAll(List.of(same, Map.of("robot", changed, "value", 1)));
@@ -102,7 +104,7 @@ class WholeWriteTest {
 
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void newRowsBesidePartedOnesAreWrittenOnlyIfThoseAreARetry(boolean java, boolean retry)
+  void afterADoublingOnlyTheVerySameRowsAreARetry(boolean java, boolean retry)
       throws Exception {
     String name = "parted_" + java + "_" + retry;
     cluster.createTable("t." + name, 16);
@@ -112,7 +114,7 @@ class WholeWriteTest {
       TableWriter doubled = client.table("t.like_" + name);
       List<String> keys = Stream.of(0, 16, 1).map(bucket -> keyIn(doubled, bucket)).toList();
       TableWriter writer = client.table("t." + name);
-      writer.write("w:1", rows(keys.subList(0, 2), 1)).join();
+      writer.write("w@0:1", rows(keys.subList(0, 2), 1)).join();
       String update =
           """
           {"requirements": [], "updates": [{"action": "set-properties", "updates": {"firth.buckets": "32"}}]}
@@ -123,23 +125,23 @@ class WholeWriteTest {
                   .status())
           .isEqualTo(200);
 
-      int value = retry ? 1 : 2;
+      List<String> sent = retry ? keys.subList(0, 2) : keys;
       boolean taken;
       if (java) {
-        taken = catchThrowable(() -> writer.write("w:1", rows(keys, value)).join()) == null;
+        taken = catchThrowable(() -> writer.write("w@0:1", rows(sent, 1)).join()) == null;
       } else {
-        String body = keys.stream().map(key -> row(key, value)).collect(Collectors.joining());
+        String body = sent.stream().map(key -> row(key, 1)).collect(Collectors.joining());
         TestCluster.Reply reply;
         do {
           reply =
               cluster.write(
-                  1, "t." + name, "w:1", body, "Authorization", "Bearer " + TOKENS.forNode());
+                  1, "t." + name, "w@0:1", body, "Authorization", "Bearer " + TOKENS.forNode());
         } while (reply.status() == 503);
         taken = reply.status() == 200;
       }
 
       assertThat(taken).isEqualTo(retry);
-      assertThat(writer.written(keys.getLast(), List.of("w:1"))).containsExactly(retry);
+      assertThat(writer.written(keys.getLast(), List.of("w@0:1"))).containsExactly(false);
     } finally {
       var _ = catchThrowable(client::close);
     }

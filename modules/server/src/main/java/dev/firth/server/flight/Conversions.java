@@ -5,12 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.server.flight.FlightMessages.Data;
-import dev.firth.server.ingest.AcrossChanges;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Write;
 import dev.firth.server.net.Refusals;
-import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -38,6 +36,7 @@ final class Conversions {
   private final int madeFor;
   private final int checksum;
   private final boolean isFinal;
+  private final boolean compareOnly;
   private BatchReader reader;
 
   Conversions(BatchReader reader, Notes.Meant meant, Intake intake, Inbox inbox, Executor home) {
@@ -45,6 +44,7 @@ final class Conversions {
     this.madeFor = meant.revision();
     this.checksum = meant.checksum();
     this.isFinal = meant.isFinal();
+    this.compareOnly = meant.compareOnly();
     this.intake = intake;
     this.inbox = inbox;
     this.home = home;
@@ -94,10 +94,11 @@ final class Conversions {
     return intake
         .convert(data.body().remaining(), () -> current.read(id, data), home)
         .thenApply(
-            write ->
-                outdated() == null
-                    ? new Converted(write, null)
-                    : new Converted(write.as(Basis.Claim.REPEAT), outdated()))
+            write -> {
+              FirthException ifNew =
+                  outdated() == null && compareOnly ? Write.unused(id) : outdated();
+              return new Converted(ifNew == null ? write : write.asRepeat(), ifNew);
+            })
         .exceptionallyCompose(
             error ->
                 Refusals.of(error).code().isMisfit()
@@ -132,7 +133,7 @@ final class Conversions {
         .convert(
             Math.clamp(bytes, 0, Integer.MAX_VALUE),
             () ->
-                AcrossChanges.asRepeat(
+                Write.inEarlierSchema(
                     current.target(), refusal, earlier -> current.rebound(earlier).read(id, data)),
             home)
         .thenApply(write -> new Converted(write, refusal));
