@@ -89,7 +89,7 @@ def test_sparks_search_for_orphans_spares_checkpoints_checksums_and_an_open_impo
     first = Bulk(cluster, table, 1, rows.schema)
     first.work(0, parquet(rows))
     first.commit()
-    second = Bulk(cluster, table, 1)
+    second = Bulk(cluster, table, 1, append=True)
     second.work(0, parquet(rows))
     stray = cluster.catalog().load_table(table).location() + "/data/stray.parquet"
     cluster.filesystem().open_output_stream(stray.removeprefix("s3://")).close()

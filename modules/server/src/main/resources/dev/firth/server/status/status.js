@@ -199,7 +199,7 @@ function timeLeft(seconds) {
 
 /** How long an import has left, or why it has stopped. */
 function importNews({ state, activity, missing, error, seconds_left, active_at }) {
-  const lines = [];
+  const lines = state === "open" && missing.length ? [element("div", "quiet", `${ranges(missing)} missing`)] : [];
   if (seconds_left != null) {
     lines.push(element("div", "", `About ${timeLeft(seconds_left)} left`));
   } else if (activity === "idle") {
@@ -209,24 +209,19 @@ function importNews({ state, activity, missing, error, seconds_left, active_at }
     const what = error.part === null ? "Commit" : `Part ${error.part}`;
     lines.push(element("div", "bad", `${what}: ${error.message}`));
   }
-  if (state === "open" && missing.length) {
-    lines.push(element("div", "quiet", `Missing ${ranges(missing)}`));
-  }
   return lines;
 }
 
 function showImports({ imports }) {
-  const tones = { failed: "bad", idle: "warn", ready: "warn", committed: "good", aborted: "quiet" };
-  const importRow = (one) => {
-    const state = one.activity ?? one.state;
-    return row(
+  const tones = { open: "warn", committed: "good", aborted: "quiet" };
+  const importRow = (one) =>
+    row(
       cell("name", one.id, element("div", "quiet", one.table)),
-      cell(tones[state] ?? "", state),
+      cell(tones[one.state], one.state, element("div", one.activity === "failed" ? "bad" : "quiet", one.activity ?? "")),
       cell("", bar(one.progress)),
       cell("number", `${one.parts - one.missing.length} of ${one.parts}`),
       cell("details", ...importNews(one)),
     );
-  };
   fill("imports", imports.map(importRow), "None lately");
 }
 
