@@ -2,6 +2,7 @@ package dev.firth.imports;
 
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.ApiHandler;
+import dev.firth.store.Priority;
 import dev.firth.store.Storage;
 import dev.firth.tables.Owners;
 import dev.firth.tables.Tables;
@@ -21,7 +22,8 @@ public final class Imports {
     Lifecycle lifecycle = new Lifecycle(loop, storage, records, tables.imports());
     Reports reports = new Reports(loop, storage, records, tables.imports());
     api = new ImportsApi(loop, storage, records, lifecycle, reports);
-    collector = new Collector(loop, storage, records, lifecycle, owners, graceMs);
+    collector =
+        new Collector(loop, storage.at(Priority.CLEANUP), records, lifecycle, owners, graceMs);
   }
 
   /** The handler of {@code /api/imports}. */

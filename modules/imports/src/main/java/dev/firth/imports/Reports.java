@@ -10,6 +10,7 @@ import dev.firth.imports.footer.Misfit;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
+import dev.firth.store.Priority;
 import dev.firth.store.Storage;
 import dev.firth.tables.Definition;
 import dev.firth.tables.ImportTables;
@@ -55,10 +56,11 @@ final class Reports {
     this.storage = storage;
     this.records = records;
     this.tables = tables;
-    this.copier = new Copier(loop, storage);
+    Storage paced = storage.at(Priority.IMPORT);
+    this.copier = new Copier(loop, paced);
     long heapBytes = Runtime.getRuntime().maxMemory();
-    this.ofFooters = new Inspector(loop, storage, heapBytes);
-    this.ofPages = new Inspector(loop, storage, heapBytes);
+    this.ofFooters = new Inspector(loop, paced, heapBytes);
+    this.ofPages = new Inspector(loop, paced, heapBytes);
   }
 
   /** Whether this attempt is the one that won the part. The answer never changes. */

@@ -14,12 +14,14 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.store.DamagedException;
+import dev.firth.store.Priority;
 import dev.firth.store.Storage;
 import dev.firth.tables.Tables;
 import dev.firth.upkeep.Upkeep;
 import dev.firth.upkeep.Upkeep.Standing;
 import dev.firth.wire.TableName;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
  * call it only on its loop.
  */
 public final class Node {
+  private final Storage storage;
   private final Timekeeper timekeeper;
   private final Cluster cluster;
   private final Tables tables;
@@ -36,7 +39,7 @@ public final class Node {
   public Node(Environment environment, NodeSettings settings) {
     ClusterClock clock = new ClusterClock(environment.loop());
     Loop loop = new ClockedLoop(environment.loop(), clock::wallMs);
-    Storage storage = new Storage(loop, environment.store());
+    storage = new Storage(loop, environment.store());
     cluster =
         new Cluster(
             new Cluster.World(
@@ -70,7 +73,7 @@ public final class Node {
     upkeep =
         new Upkeep(
             loop,
-            storage,
+            storage.at(Priority.UPKEEP),
             tables,
             cluster,
             id -> standing(storage, id),
@@ -129,7 +132,10 @@ public final class Node {
   }
 
   public NodeStatus status() {
-    return cluster.status().withCounters(upkeep.counters());
+    return cluster
+        .status()
+        .withCounters(upkeep.counters())
+        .withCounters(Map.of("store_throttled_requests", storage.throttledRequests()));
   }
 
   /** Even a load may write, in formats that the nodes of an earlier release could not read. */

@@ -84,7 +84,7 @@ class GroupTest {
     String holder = peers.get(1).toString();
     Stores.eventually(
         () ->
-            store.putIf(key, null, body("early")).join() instanceof PutResult.Unknown(String why)
+            store.putIf(key, null, body("early")).join() instanceof PutResult.Unknown(String why, _)
                 && why.startsWith(holder));
     var _ = restart(2, "p2");
     restart(1, "p1").join();

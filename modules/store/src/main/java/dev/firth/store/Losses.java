@@ -14,7 +14,7 @@ final class Losses {
   private static final double MANY = 0.12;
 
   /** Losses come at random, so a few good requests do not show that they are over. */
-  private static final long MEMORY_MS = 5_000;
+  static final long MEMORY_MS = 5_000;
 
   private final Loop loop;
   private double share;

@@ -1,5 +1,6 @@
 package dev.firth.store;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
@@ -9,19 +10,21 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The store as protocol code uses it: on one loop, with retries and hedging.
+ * The store as protocol code uses it: on one loop, with retries and hedging, and within the node's
+ * {@link RequestBudget}.
  *
  * <p>A request that gets no answer in 30 s fails with {@link ErrorCode#UNAVAILABLE}. A put that
  * fails so may still land, at any later time. Records get {@link Checksums} as they are written,
@@ -36,6 +39,13 @@ public final class Storage {
 
   private static final long LARGE_BYTES = 256 << 10;
 
+  private enum Verb {
+    READ,
+    LIST,
+    WRITE,
+    DELETE
+  }
+
   private final Loop loop;
   private final Store store;
   private final Hedges smallHedges;
@@ -44,8 +54,17 @@ public final class Storage {
   private final Damage damage;
   private final StuckPuts stuckPuts;
   private final Marks marks;
-  private Consumer<String> slow = _ -> {};
-  private Supplier<CompletableFuture<?>> witness = Futures::done;
+  private final RequestBudget reads;
+  private final RequestBudget writes;
+  private final Listeners listeners;
+
+  /** Null if each request has that of its key. */
+  private final @Nullable Priority priority;
+
+  private static final class Listeners {
+    Consumer<String> slow = _ -> {};
+    Supplier<CompletableFuture<?>> witness = Futures::done;
+  }
 
   public Storage(Loop loop, Store store) {
     this.loop = loop;
@@ -56,6 +75,35 @@ public final class Storage {
     this.damage = new Damage(loop);
     this.stuckPuts = new StuckPuts(loop);
     this.marks = new Marks(loop, this);
+    this.reads = new RequestBudget(loop);
+    this.writes = new RequestBudget(loop);
+    this.listeners = new Listeners();
+    this.priority = null;
+  }
+
+  private Storage(Storage shared, Priority priority) {
+    this.loop = shared.loop;
+    this.store = shared.store;
+    this.smallHedges = shared.smallHedges;
+    this.largeHedges = shared.largeHedges;
+    this.losses = shared.losses;
+    this.damage = shared.damage;
+    this.stuckPuts = shared.stuckPuts;
+    this.marks = shared.marks;
+    this.reads = shared.reads;
+    this.writes = shared.writes;
+    this.listeners = shared.listeners;
+    this.priority = priority;
+  }
+
+  /** This same storage, for requests that all have one priority. */
+  public Storage at(Priority priority) {
+    return new Storage(this, priority);
+  }
+
+  /** How many requests, and keys of deletes, the store has answered with "slow down". */
+  public long throttledRequests() {
+    return reads.totalThrottled() + writes.totalThrottled();
   }
 
   public StuckPuts stuckPuts() {
@@ -66,9 +114,13 @@ public final class Storage {
     return marks;
   }
 
-  /** Whether the store has lately lost or refused many requests that it then took. */
+  /**
+   * Whether the store has lately lost or refused many requests that it then took, or urgent ones
+   * have waited so that it would not.
+   */
   public boolean lossy() {
-    return losses.many();
+    long sinceMs = loop.nowMs() - Losses.MEMORY_MS;
+    return losses.many() || reads.heldUrgentSince(sinceMs) || writes.heldUrgentSince(sinceMs);
   }
 
   public Damage damage() {
@@ -77,39 +129,39 @@ public final class Storage {
 
   /** Sets who is told the keys of reads and puts that are slow or have failed. */
   public void onSlow(Consumer<String> listener) {
-    slow = listener;
+    listeners.slow = listener;
   }
 
   /** Sets a read that fails unless the store has the latest thing that this process wrote. */
   public void witnessedBy(Supplier<CompletableFuture<?>> read) {
-    witness = read;
+    listeners.witness = read;
   }
 
   /** Fails on an old or empty disk, where an absence that was just read proves nothing. */
   public CompletableFuture<?> requireSameDisk() {
-    return witness.get();
+    return listeners.witness.get();
   }
 
   /** Reads an object of up to a few megabytes. Read larger ones by range. */
   public CompletableFuture<Optional<Blob>> get(String key) {
-    return attempts("read " + key, RECORD_BYTES, () -> store.get(key))
-        .whenSlow(() -> slow.accept(key))
+    return attempts(Verb.READ, key, RECORD_BYTES, () -> store.get(key))
+        .whenSlow(() -> listeners.slow.accept(key))
         .run()
         .thenApply(found -> verified(key, found));
   }
 
   /** As {@link #get(String)}, for an object of about this size, which may be large. */
   public CompletableFuture<Optional<Blob>> get(String key, long bytes) {
-    return transfer("read " + key, bytes, () -> store.get(key))
-        .whenSlow(() -> slow.accept(key))
+    return transfer(Verb.READ, key, bytes, () -> store.get(key))
+        .whenSlow(() -> listeners.slow.accept(key))
         .run()
         .thenApply(found -> verified(key, found));
   }
 
   /** As {@link #get(String)}, but of a longer object it reads the start, which tells the size. */
   public CompletableFuture<Optional<Blob>> getUpTo(String key, int bytes) {
-    return attempts("read " + key, RECORD_BYTES, () -> store.getRange(key, 0, bytes))
-        .whenSlow(() -> slow.accept(key))
+    return attempts(Verb.READ, key, RECORD_BYTES, () -> store.getRange(key, 0, bytes))
+        .whenSlow(() -> listeners.slow.accept(key))
         .run()
         .thenApply(found -> found.filter(Blob::isWhole).isPresent() ? verified(key, found) : found);
   }
@@ -136,15 +188,15 @@ public final class Storage {
 
   /** See {@link Store#getRange}. */
   public CompletableFuture<Optional<Blob>> getRange(String key, long offset, int length) {
-    return transfer("read " + key, length, () -> store.getRange(key, offset, length))
-        .whenSlow(() -> slow.accept(key))
+    return transfer(Verb.READ, key, length, () -> store.getRange(key, offset, length))
+        .whenSlow(() -> listeners.slow.accept(key))
         .run();
   }
 
   /** See {@link Store#refresh}. */
   public CompletableFuture<Optional<Blob>> refresh(String key, Blob known) {
-    return attempts("read " + key, known.objectSize(), () -> store.refresh(key, known))
-        .whenSlow(() -> slow.accept(key))
+    return attempts(Verb.READ, key, known.objectSize(), () -> store.refresh(key, known))
+        .whenSlow(() -> listeners.slow.accept(key))
         .run()
         .thenApply(found -> verified(key, found));
   }
@@ -184,12 +236,22 @@ public final class Storage {
   /** Writes a marker, again if it exists, for the sake of its modification time. */
   public CompletableFuture<Void> touch(String key, byte[] bytes) {
     ByteBuf body = Unpooled.wrappedBuffer(bytes);
-    return attempts("write " + key, bytes.length, () -> store.put(key, body)).run();
+    return attempts(Verb.WRITE, key, bytes.length, () -> store.put(key, body)).run();
   }
 
   /** See {@link Store#copy}. It is one try, since a second should go to another key. */
   public CompletableFuture<Boolean> copy(String from, String etag, long size, String to) {
-    return store.copy(from, etag, size, to).whenCompleteAsync((_, _) -> {}, loop);
+    int cost = Store.requestsToCopy(size);
+    return writes
+        .take(priority(to), cost, false)
+        .thenCompose(
+            _ -> {
+              long sentMs = loop.nowMs();
+              return store
+                  .copy(from, etag, size, to)
+                  .whenCompleteAsync(
+                      (_, error) -> writes.answered(sentMs, false, cost, error), loop);
+            });
   }
 
   /**
@@ -238,8 +300,9 @@ public final class Storage {
   }
 
   private CompletableFuture<Swap> swap(String key, byte[] bytes, Attempts<PutResult> attempts) {
-    return damage
-        .unlessDamaged(key, attempts::run)
+    return attempts
+        .firstTurn()
+        .thenCompose(_ -> damage.unlessDamaged(key, attempts::start))
         .thenCompose(
             result ->
                 result instanceof PutResult.Won(String newEtag)
@@ -254,18 +317,14 @@ public final class Storage {
 
   /** See {@link Store#list}. */
   public CompletableFuture<List<Listed>> listPage(String prefix, String after) {
-    return attempts("list " + prefix, 4 * RECORD_BYTES, () -> store.list(prefix, after)).run();
+    return attempts(Verb.LIST, prefix, 4 * RECORD_BYTES, () -> store.list(prefix, after)).run();
   }
 
-  /** Deletes any number of keys. */
+  /** Deletes any number of keys. That is always background work. */
   public CompletableFuture<Void> delete(List<String> keys) {
-    return Futures.each(
-        keys.stream().gather(Gatherers.windowFixed(Store.PAGE)).toList(),
-        page ->
-            damage.unlessDamaged(
-                page.getFirst(),
-                attempts("delete " + page.getFirst(), 8 * RECORD_BYTES, () -> store.delete(page))
-                    ::run));
+    List<CompletableFuture<Void>> batches = new ArrayList<>();
+    return deleteFrom(List.copyOf(keys), 0, batches)
+        .thenCompose(_ -> Futures.each(batches, Function.identity()));
   }
 
   public String uri(String key) {
@@ -319,14 +378,15 @@ public final class Storage {
       String key, long bytes, Supplier<CompletableFuture<PutResult>> put, BooleanSupplier landed) {
     Attempts<PutResult> attempts =
         transfer(
-            "write " + key,
+            Verb.WRITE,
+            key,
             bytes,
             () ->
                 put.get()
                     .thenApply(
                         result -> {
-                          if (result instanceof PutResult.Unknown(String reason)) {
-                            throw new StoreException(reason, true);
+                          if (result instanceof PutResult.Unknown unknown) {
+                            throw unknown.asFailure();
                           }
                           return result;
                         }));
@@ -334,7 +394,7 @@ public final class Storage {
     return attempts.whenSlow(
         () -> {
           overdue.run();
-          slow.accept(key);
+          listeners.slow.accept(key);
         });
   }
 
@@ -350,16 +410,69 @@ public final class Storage {
             });
   }
 
+  /** Queues one batch at a time, so that a long list keeps no short one waiting. */
+  private CompletableFuture<Void> deleteFrom(
+      List<String> keys, int from, List<CompletableFuture<Void>> batches) {
+    if (from == keys.size()) {
+      return Futures.done();
+    }
+    int to = Math.min(keys.size(), from + writes.batchSize());
+    Attempts<Void> batch = deleting(keys.subList(from, to));
+    return batch
+        .firstTurn()
+        .thenCompose(
+            _ -> {
+              batches.add(damage.unlessDamaged(keys.get(from), batch::start));
+              return deleteFrom(keys, to, batches);
+            });
+  }
+
+  /** A further try has only the keys that have failed. */
+  private Attempts<Void> deleting(List<String> keys) {
+    AtomicReference<List<String>> left = new AtomicReference<>(keys);
+    Supplier<CompletableFuture<Void>> request =
+        () ->
+            store
+                .delete(requireNonNull(left.get()))
+                .whenComplete(
+                    (_, error) -> {
+                      if (error != null
+                          && Futures.cause(error) instanceof StoreException e
+                          && !e.keysLeft().isEmpty()) {
+                        left.set(e.keysLeft());
+                      }
+                    });
+    return attempts(Verb.DELETE, keys.getFirst(), 8 * RECORD_BYTES, request)
+        .costing(() -> requireNonNull(left.get()).size());
+  }
+
+  private Priority priority(String key) {
+    return priority == null ? Priority.of(key) : priority;
+  }
+
   private <T> Attempts<T> attempts(
-      String what, long bytes, Supplier<CompletableFuture<T>> request) {
-    return new Attempts<>(loop, what, bytes, smallHedges, losses, request);
+      Verb verb, String key, long bytes, Supplier<CompletableFuture<T>> request) {
+    return attempts(verb, key, bytes, smallHedges, request);
   }
 
   /** A request that is known to move this many bytes. */
   private <T> Attempts<T> transfer(
-      String what, long bytes, Supplier<CompletableFuture<T>> request) {
+      Verb verb, String key, long bytes, Supplier<CompletableFuture<T>> request) {
     long scaled = bytes * loop.scale();
-    Hedges hedges = scaled > LARGE_BYTES ? largeHedges : smallHedges;
-    return new Attempts<>(loop, what, scaled, hedges, losses, request);
+    return attempts(verb, key, scaled, scaled > LARGE_BYTES ? largeHedges : smallHedges, request);
+  }
+
+  private <T> Attempts<T> attempts(
+      Verb verb, String key, long bytes, Hedges hedges, Supplier<CompletableFuture<T>> request) {
+    Priority rank = priority(key);
+    return new Attempts<>(
+        loop,
+        verb.name().toLowerCase(Locale.ROOT) + " " + key,
+        bytes,
+        hedges,
+        losses,
+        verb == Verb.READ || verb == Verb.LIST ? reads : writes,
+        verb == Verb.DELETE && !rank.isBackground() ? Priority.UPKEEP : rank,
+        request);
   }
 }

@@ -49,11 +49,27 @@ public interface Store {
   /** Lists, in key order, up to {@link #PAGE} objects under a prefix that sort after a key. */
   CompletableFuture<List<Listed>> list(String prefix, String after);
 
-  /** Deletes up to {@link #PAGE} keys. Missing keys are no error. */
+  /**
+   * Deletes up to {@link #PAGE} keys. Missing keys are no error. See {@link
+   * StoreException#keysLeft}.
+   */
   CompletableFuture<Void> delete(List<String> keys);
 
   /** The URI that keys are relative to, such as {@code s3://bucket/prefix/}. */
   String root();
+
+  /** How many requests a copy of this size takes, of which all but two may run side by side. */
+  static int requestsToCopy(long size) {
+    return size <= WHOLE_COPY_BYTES ? 1 : 2 + (int) Math.ceilDiv(size, copyPartBytes(size));
+  }
+
+  /** S3 takes 10,000 parts at most. */
+  static long copyPartBytes(long size) {
+    return size <= WHOLE_COPY_BYTES ? size : Math.max(256L << 20, Math.ceilDiv(size, 10_000));
+  }
+
+  /** A larger object is copied in parts. */
+  long WHOLE_COPY_BYTES = 1L << 30;
 
   int PAGE = 1000;
 }

@@ -49,8 +49,8 @@ public final class ObjectStores {
                 .putIf(key, null, body)
                 .thenAccept(
                     result -> {
-                      if (result instanceof PutResult.Unknown(String reason)) {
-                        throw new StoreException(reason, true);
+                      if (result instanceof PutResult.Unknown unknown) {
+                        throw unknown.asFailure();
                       }
                     }));
   }

@@ -69,7 +69,7 @@ final class StoreClient implements Store {
                     ? new PutResult.Won(store.write(request))
                     : new PutResult.Lost(),
             result -> result instanceof PutResult.Won ? "won " + text(request.body()) : "lost")
-        .exceptionally(error -> new PutResult.Unknown(String.valueOf(error.getMessage())));
+        .exceptionally(PutResult.Unknown::after);
   }
 
   @Override

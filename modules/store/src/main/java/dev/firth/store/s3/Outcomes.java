@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 
 /** What S3's responses mean. */
 final class Outcomes {
-  private static final Set<Integer> PASSING_STATUSES = Set.of(408, 409, 429);
+  private static final Set<Integer> PASSING_STATUSES = Set.of(408, 409);
   private static final Set<String> PASSING_CODES =
       Set.of(
           "BadDigest",
@@ -22,9 +22,17 @@ final class Outcomes {
           "InternalError",
           "RequestTimeout",
           "RequestTimeTooSkewed",
+          "TokenRefreshRequired");
+
+  /** S3's, KMS's, and MinIO's. */
+  private static final Set<String> THROTTLING_CODES =
+      Set.of(
           "SlowDown",
           "ThrottlingException",
-          "TokenRefreshRequired");
+          "KMS.ThrottlingException",
+          "SlowDownRead",
+          "SlowDownWrite");
+
   private static final Pattern CONTENT_RANGE = Pattern.compile("bytes [-\\d]+/(\\d{1,18})");
 
   private Outcomes() {}
@@ -95,8 +103,7 @@ final class Outcomes {
 
   /** One key's failure in a batch delete. */
   static StoreException failure(Xml error) {
-    return new StoreException(
-        error.text("Key") + ": " + describe(error), PASSING_CODES.contains(error.text("Code")));
+    return failure(error.text("Key") + ": " + describe(error), 200, error);
   }
 
   private static StoreException failure(Reply reply) {
@@ -104,8 +111,15 @@ final class Outcomes {
     int status = reply.status();
     String region = reply.headers().get("x-amz-bucket-region");
     String hint = status == 301 && region != null ? " The bucket's region is " + region : "";
+    return failure("HTTP " + status + " " + describe(error) + hint, status, error);
+  }
+
+  private static StoreException failure(String message, int status, Xml error) {
+    if (status == 429 || THROTTLING_CODES.contains(error.text("Code"))) {
+      return StoreException.slowDown(message);
+    }
     return new StoreException(
-        "HTTP " + status + " " + describe(error) + hint,
+        message,
         (status >= 500 && status != 501)
             || PASSING_STATUSES.contains(status)
             || PASSING_CODES.contains(error.text("Code")));

@@ -2,6 +2,7 @@ package dev.firth.store.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import dev.firth.runtime.Futures;
 import dev.firth.store.Blob;
@@ -18,8 +19,10 @@ import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +37,6 @@ public final class S3Store implements Store, AutoCloseable {
 
   /** Lists and deletes of a thousand keys take S3 seconds. */
   private static final long BULK_PATIENCE_MS = 12_000;
-
-  /** S3 copies up to 5 GiB at once. With this size, 10,000 parts hold 10 TB. */
-  private static final long COPY_PART_BYTES = 1L << 30;
 
   private final String root;
   private final String bucket;
@@ -109,13 +109,13 @@ public final class S3Store implements Store, AutoCloseable {
         .exceptionallyCompose(
             error ->
                 Futures.cause(error) instanceof StoreException e && e.retry()
-                    ? completedFuture(new PutResult.Unknown(String.valueOf(e.getMessage())))
+                    ? completedFuture(PutResult.Unknown.after(e))
                     : CompletableFuture.failedFuture(error));
   }
 
   @Override
   public CompletableFuture<Boolean> copy(String from, String etag, long size, String to) {
-    return copy(from, etag, size, to, COPY_PART_BYTES);
+    return copy(from, etag, size, to, Store.copyPartBytes(size));
   }
 
   /** As {@link #copy(String, String, long, String)}, in parts of up to this size. */
@@ -153,7 +153,7 @@ public final class S3Store implements Store, AutoCloseable {
             reply -> {
               List<Xml> errors = Outcomes.document(reply, "DeleteResult").all("Error");
               if (!errors.isEmpty()) {
-                throw Outcomes.failure(errors.getFirst());
+                throw partFailure(errors, keys);
               }
             });
   }
@@ -169,6 +169,18 @@ public final class S3Store implements Store, AutoCloseable {
     if (ownGroup != null) {
       ownGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     }
+  }
+
+  /** A failure that is final goes first. If a key is not understood, all count as failed. */
+  private StoreException partFailure(List<Xml> errors, List<String> keys) {
+    StoreException failure =
+        errors.stream()
+            .map(Outcomes::failure)
+            .min(Comparator.comparing(StoreException::retry))
+            .orElseThrow();
+    Set<String> failed = errors.stream().map(error -> error.text("Key")).collect(toSet());
+    List<String> left = keys.stream().filter(key -> failed.contains(prefix + key)).toList();
+    return left.size() >= errors.size() ? failure.leaving(left) : failure;
   }
 
   /** S3 may cut a page short, while to our callers a short page is the last. */

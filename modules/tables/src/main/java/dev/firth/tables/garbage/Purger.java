@@ -3,6 +3,7 @@ package dev.firth.tables.garbage;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.store.Listed;
+import dev.firth.store.Priority;
 import dev.firth.store.Storage;
 import dev.firth.tables.commit.Change;
 import dev.firth.tables.commit.Commits;
@@ -30,7 +31,7 @@ final class Purger {
   Purger(Context context, Commits commits, long graceMs) {
     this.context = context;
     this.commits = commits;
-    this.storage = context.storage();
+    this.storage = context.storage().at(Priority.CLEANUP);
     this.graceMs = graceMs;
   }
 

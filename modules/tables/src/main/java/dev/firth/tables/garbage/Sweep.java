@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.store.Listed;
+import dev.firth.store.Priority;
 import dev.firth.store.Storage;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Counters;
@@ -72,7 +73,7 @@ final class Sweep {
 
   Sweep(Context context, Head.Table table, long counter, Reach reach, long graceMs) {
     this.context = context;
-    this.storage = context.storage();
+    this.storage = context.storage().at(Priority.CLEANUP);
     this.table = table;
     this.counter = counter;
     this.reach = reach;
