@@ -88,6 +88,11 @@ final class StoreCommand implements Callable<Integer> {
       description = "Delay each request as if its body moved this fast. S3 gives about 90.")
   int connectionMbPerS;
 
+  @Option(
+      names = "--copy-mb-per-s",
+      description = "Make each copy no faster than this. S3 gives about 80.")
+  int copyMbPerS;
+
   @Option(names = "--tls-cert", description = "A PEM certificate chain, to serve https.")
   @Nullable Path certificate;
 
@@ -127,7 +132,8 @@ final class StoreCommand implements Callable<Integer> {
         peers,
         index,
         folders,
-        new Throttle.Limits(writesPerPrefix, bucketWrites, bucketReads, connectionMbPerS),
+        new Throttle.Limits(
+            writesPerPrefix, bucketWrites, bucketReads, connectionMbPerS, copyMbPerS),
         certificate == null || key == null ? null : new StandInSettings.Tls(certificate, key));
   }
 }

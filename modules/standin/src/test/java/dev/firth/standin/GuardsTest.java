@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.firth.runtime.Futures;
 import dev.firth.standin.admin.StandInAdmin;
 import dev.firth.standin.s3.Throttle.Limits;
+import dev.firth.store.Blob;
+import dev.firth.store.Listed;
 import dev.firth.store.PutResult;
 import dev.firth.store.StoreException;
 import dev.firth.store.s3.S3Store;
@@ -22,9 +24,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
 
 @Timeout(60)
 class GuardsTest {
@@ -68,7 +73,7 @@ class GuardsTest {
 
   @Test
   void slowsDownABusyPrefixAndNoOther() throws IOException {
-    try (StandIn server = StandIn.start(settings(new Limits(5, 0, 0, 0), null));
+    try (StandIn server = StandIn.start(settings(new Limits(5, 0, 0, 0, 0), null));
         S3Store store = Stores.client(server)) {
       List<Integer> numbers = IntStream.range(0, 200).boxed().toList();
       assertThat(failure(Futures.each(numbers, n -> store.put("busy/" + n, body("")))))
@@ -81,13 +86,13 @@ class GuardsTest {
   @Test
   void limitsAWholeBucketsWritesAndReadsApart() throws IOException {
     List<Integer> numbers = IntStream.range(0, 200).boxed().toList();
-    try (StandIn server = StandIn.start(settings(new Limits(0, 5, 0, 0), null));
+    try (StandIn server = StandIn.start(settings(new Limits(0, 5, 0, 0, 0), null));
         S3Store store = Stores.client(server)) {
       assertThat(failure(Futures.each(numbers, n -> store.put(n + "/key", body("")))))
           .hasMessageContaining("SlowDown");
       Futures.each(numbers, n -> store.get(n + "/key")).join();
     }
-    try (StandIn server = StandIn.start(settings(new Limits(0, 0, 5, 0), null));
+    try (StandIn server = StandIn.start(settings(new Limits(0, 0, 5, 0, 0), null));
         S3Store store = Stores.client(server)) {
       Futures.each(numbers, n -> store.put(n + "/key", body(""))).join();
       assertThat(failure(Futures.each(numbers, n -> store.get(n + "/key"))))
@@ -97,7 +102,7 @@ class GuardsTest {
 
   @Test
   void aBodyTakesAtLeastItsTimeOnTheConnection() throws IOException {
-    try (StandIn server = StandIn.start(settings(new Limits(0, 0, 0, 1), null));
+    try (StandIn server = StandIn.start(settings(new Limits(0, 0, 0, 1, 0), null));
         S3Store store = Stores.client(server)) {
       byte[] bytes = Stores.noise(1, 700_000);
       long startNanos = System.nanoTime();
@@ -106,6 +111,45 @@ class GuardsTest {
       assertThat(store.get("key").join().orElseThrow().bytes()).isEqualTo(bytes);
       assertThat(Math.min(putNanos - startNanos, System.nanoTime() - putNanos))
           .isGreaterThan(700_000_000);
+    }
+  }
+
+  @Test
+  void eachKeyOfADeleteCountsAsAWrite() throws IOException {
+    try (StandIn server = StandIn.start(settings(new Limits(0, 5, 0, 0, 0), null));
+        S3Store store = Stores.client(server)) {
+      List<String> keys = IntStream.range(0, 50).mapToObj(n -> "key" + n).toList();
+      assertThat(failure(store.delete(keys)).keysLeft()).hasSizeBetween(40, 45);
+    }
+  }
+
+  @Test
+  void aHollowObjectIsCopiedInPartsAtTheSetSpeedAndTakesNoRoom() throws IOException {
+    long zeros = 3L << 30;
+    try (StandIn server = StandIn.start(settings(new Limits(0, 0, 0, 0, 500), null));
+        S3Store store = Stores.client(server);
+        S3Client sdk = Stores.sdk(server.endpoint())) {
+      String etag =
+          sdk.putObject(
+                  put ->
+                      put.bucket("firth")
+                          .key("hollow")
+                          .overrideConfiguration(
+                              with -> with.putHeader("x-firth-hollow-bytes", "" + zeros)),
+                  RequestBody.fromString("tail"))
+              .eTag();
+      long startNanos = System.nanoTime();
+
+      assertThat(store.copy("hollow", etag, zeros + 4, "copy").join()).isTrue();
+
+      assertThat(System.nanoTime() - startNanos).isGreaterThan(500_000_000);
+      Blob end = store.getRange("copy", -6, 6).join().orElseThrow();
+      assertThat(end.bytes()).asString(UTF_8).isEqualTo("\0\0tail");
+      assertThat(end.objectSize()).isEqualTo(zeros + 4);
+      assertThat(store.list("", "").join()).map(Listed::size).containsOnly(zeros + 4);
+    }
+    try (Stream<Path> files = Files.walk(directory)) {
+      assertThat(files.mapToLong(file -> file.toFile().length()).sum()).isLessThan(100 << 20);
     }
   }
 

@@ -67,9 +67,7 @@ public final class MultipartUploads {
     return disk.commit(
             batch -> {
               Map<String, String> headers = marker(batch, id).headers();
-              Entry object =
-                  new Entry(files(batch, id, parts), etag, System.currentTimeMillis(), headers);
-              bucket.put(batch, id.key(), object, condition);
+              bucket.put(batch, id.key(), join(batch, id, parts, etag, headers), condition);
               batch.removeAll(id.folder());
             })
         .thenApply(_ -> etag);
@@ -83,12 +81,16 @@ public final class MultipartUploads {
         });
   }
 
-  private static List<BodyFile> files(Batch batch, Id id, List<Part> parts) {
+  private static Entry join(
+      Batch batch, Id id, List<Part> parts, String etag, Map<String, String> headers) {
     if (parts.isEmpty()) {
       throw new S3Error(400, "MalformedXML", "An upload needs at least one part.");
     }
     List<BodyFile> files = new ArrayList<>();
     long previous = 0;
+    long previousBytes = MIN_PART_BYTES;
+    long bytes = 0;
+    long zeros = 0;
     for (Part part : parts) {
       Entry stored = batch.get(id.folder() + part.number());
       if (stored == null || !Condition.matches(part.etag(), stored)) {
@@ -97,13 +99,23 @@ public final class MultipartUploads {
       if (part.number() <= previous) {
         throw new S3Error(400, "InvalidPartOrder", "Parts must be in ascending order.");
       }
-      if (!files.isEmpty() && files.getLast().size() < MIN_PART_BYTES) {
+      if (previousBytes < MIN_PART_BYTES) {
         throw new S3Error(400, "EntityTooSmall", "Part " + previous + " is under 5 MiB.");
       }
+      if (stored.hollowBytes() > 0 && bytes > zeros) {
+        throw S3Error.notImplemented("an object that is hollow after its start");
+      }
       files.addAll(stored.files());
+      zeros += stored.hollowBytes();
+      previousBytes = stored.size();
+      bytes += previousBytes;
       previous = part.number();
     }
-    return List.copyOf(files);
+    return new Entry(
+        List.copyOf(files),
+        etag,
+        System.currentTimeMillis(),
+        Entry.withHollowBytes(headers, zeros));
   }
 
   private static Entry marker(Batch batch, Id id) {

@@ -1,13 +1,32 @@
 package dev.firth.standin.disk;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** What the index holds under a name: bytes, in the order of their files, and a description. */
 public record Entry(
     List<BodyFile> files, String etag, long modifiedMs, Map<String, String> headers) {
+  /** The header that gives an object so many zeros before its body, which take no room. */
+  public static final String HOLLOW = "x-firth-hollow-bytes";
+
+  public static long hollowBytes(Map<String, String> headers) {
+    return Long.parseLong(headers.getOrDefault(HOLLOW, "0"));
+  }
+
+  /** The headers, for an object that starts with so many zeros. */
+  public static Map<String, String> withHollowBytes(Map<String, String> headers, long bytes) {
+    Map<String, String> changed = new HashMap<>(headers);
+    changed.compute(HOLLOW, (_, _) -> bytes == 0 ? null : Long.toString(bytes));
+    return Map.copyOf(changed);
+  }
+
+  public long hollowBytes() {
+    return hollowBytes(headers);
+  }
+
   public long size() {
-    long size = 0;
+    long size = hollowBytes();
     for (BodyFile file : files) {
       size += file.size();
     }

@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Brings the source of a copy onto this disk, from whichever process holds it. */
@@ -51,11 +52,11 @@ public final class Copies {
   }
 
   /** A durable body with the bytes that the request names. The caller releases it. */
-  CompletableFuture<Entry> fetch(Request request) {
-    return Futures.enter(Thread::startVirtualThread, () -> transfer(request));
+  CompletableFuture<Entry> fetch(Request request, Throttle throttle) {
+    return Futures.enter(Thread::startVirtualThread, () -> transfer(request, throttle));
   }
 
-  private CompletableFuture<Entry> transfer(Request request) {
+  private CompletableFuture<Entry> transfer(Request request, Throttle throttle) {
     String key = sourceKey(request);
     Piece source = ask(new Wanted(key, 0, 0));
     String etag = source.etag();
@@ -75,9 +76,13 @@ public final class Copies {
       throw S3Error.invalid("One request copies at most 5 GiB.");
     }
     ContentHash hash = new ContentHash();
-    Upload upload = disk.upload(range.length());
+    long zeros = Math.clamp(Entry.hollowBytes(source.headers()) - range.first(), 0, range.length());
+    CompletableFuture<Void> due =
+        new CompletableFuture<Void>()
+            .completeOnTimeout(null, throttle.copyMs(range.length()), TimeUnit.MILLISECONDS);
+    Upload upload = disk.upload(range.length() - zeros);
     try {
-      for (long done = 0; done < range.length(); done += PIECE_BYTES) {
+      for (long done = zeros; done < range.length(); done += PIECE_BYTES) {
         Piece piece =
             ask(
                 new Wanted(
@@ -93,7 +98,10 @@ public final class Copies {
       throw e;
     }
     boolean replaces = "REPLACE".equals(request.header("x-amz-metadata-directive"));
-    return upload.finish(hash.etag(1), replaces ? request.storedHeaders() : source.headers());
+    Map<String, String> headers = replaces ? request.storedHeaders() : source.headers();
+    return upload
+        .finish(hash.etag(1), Entry.withHollowBytes(headers, zeros))
+        .thenCombine(due, (entry, _) -> entry);
   }
 
   private static String sourceKey(Request request) {

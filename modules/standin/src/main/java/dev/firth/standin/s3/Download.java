@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.stream.ChunkedNioFile;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 record Download(Entry entry, long offset, long length) {
   /** Below this, a copy costs less than sendfile, and leaves the file free to be reused. */
   private static final int MAX_COPY_BYTES = 128 << 10;
+
+  private static final ByteBuf ZEROS =
+      Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(1 << 20)));
 
   private static final Pattern RANGE = Pattern.compile("bytes=(\\d{1,18})?-(\\d{1,19})?");
 
@@ -66,6 +70,9 @@ record Download(Entry entry, long offset, long length) {
 
   ChannelFuture write(Channel channel) throws IOException {
     ChannelFuture last = channel.newSucceededFuture();
+    for (long left = zeros(); left > 0; left -= ZEROS.capacity()) {
+      last = channel.write(ZEROS.slice(0, (int) Math.min(left, ZEROS.capacity())));
+    }
     for (Span span : spans()) {
       last = channel.write(piece(channel, span.file(), span.from(), span.count()));
     }
@@ -73,16 +80,22 @@ record Download(Entry entry, long offset, long length) {
   }
 
   byte[] bytes() throws IOException {
-    ByteBuf all = Unpooled.wrappedBuffer(new byte[Math.toIntExact(length)]).clear();
+    ByteBuf all =
+        Unpooled.wrappedBuffer(new byte[Math.toIntExact(length)]).writerIndex((int) zeros());
     for (Span span : spans()) {
       read(span, all);
     }
     return all.array();
   }
 
+  /** How many of the bytes lie in the object's hollow start. */
+  private long zeros() {
+    return Math.clamp(entry.hollowBytes() - offset, 0, length);
+  }
+
   private List<Span> spans() {
     List<Span> spans = new ArrayList<>();
-    long start = 0;
+    long start = entry.hollowBytes();
     for (BodyFile file : entry.files()) {
       long from = Math.max(offset - start, 0);
       long count = Math.min(offset + length - start, file.size()) - from;

@@ -4,6 +4,7 @@ import dev.firth.standin.disk.Entry;
 import dev.firth.standin.disk.Upload;
 import io.netty.handler.codec.http.HttpContent;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -50,7 +51,10 @@ interface Receiver {
 
   /** Streams a body to the disk. */
   static Receiver storing(
-      Body body, Upload upload, Request request, Consumer<CompletableFuture<Entry>> atEnd) {
+      Body body,
+      Upload upload,
+      Map<String, String> headers,
+      Consumer<CompletableFuture<Entry>> atEnd) {
     return new Receiver() {
       @Override
       public void content(HttpContent content) {
@@ -60,7 +64,7 @@ interface Receiver {
       @Override
       public void end() {
         body.finish(true);
-        atEnd.accept(upload.finish(body.etag(), request.storedHeaders()));
+        atEnd.accept(upload.finish(body.etag(), headers));
       }
 
       @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.firth.standin.bucket.Condition;
 import dev.firth.standin.bucket.S3Error;
+import dev.firth.standin.disk.Entry;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 record Request(HttpRequest http, String path, Map<String, List<String>> query) {
   private static final int MAX_KEY_BYTES = 1024;
   private static final int MAX_PARAMETERS = 64;
+  private static final long MAX_HOLLOW_BYTES = 5L << 40;
   private static final Set<String> STORED_HEADERS =
       Set.of("cache-control", "content-disposition", "content-language", "content-type");
 
@@ -79,7 +81,12 @@ record Request(HttpRequest http, String path, Map<String, List<String>> query) {
         stored.put(name, header.getValue());
       }
     }
-    return Map.copyOf(stored);
+    String hollow = header(Entry.HOLLOW);
+    long zeros = hollow == null ? 0 : number(Entry.HOLLOW, hollow);
+    if (zeros > MAX_HOLLOW_BYTES) {
+      throw S3Error.invalid("An object has at most 5 TiB.");
+    }
+    return Entry.withHollowBytes(stored, zeros);
   }
 
   static long number(String name, @Nullable String text) {

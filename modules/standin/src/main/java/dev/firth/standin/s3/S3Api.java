@@ -12,8 +12,10 @@ import io.netty.handler.codec.DateFormatter;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Carries out S3 requests whose bodies have arrived. */
 public final class S3Api {
@@ -50,12 +52,13 @@ public final class S3Api {
     return stored.thenApply(_ -> new Response(200).header("ETag", Response.quoted(body.etag())));
   }
 
-  CompletableFuture<Response> run(Operation operation, Request request, byte[] body) {
+  CompletableFuture<Response> run(
+      Operation operation, Request request, byte[] body, Throttle throttle) {
     return switch (operation) {
       case GET, HEAD -> completedFuture(read(request, operation == Operation.GET));
       case DELETE -> bucket.delete(List.of(request.key())).thenApply(_ -> new Response(204));
       case LIST -> Lists.answer(request, wholeBucket);
-      case DELETE_MANY -> deleteMany(document(body, "Delete"));
+      case DELETE_MANY -> deleteMany(document(body, "Delete"), throttle);
       case CREATE_UPLOAD ->
           uploads
               .create(request.key(), request.storedHeaders())
@@ -101,17 +104,23 @@ public final class S3Api {
         .header("Accept-Ranges", "bytes");
   }
 
-  private CompletableFuture<Response> deleteMany(Xml request) {
+  private CompletableFuture<Response> deleteMany(Xml request, Throttle throttle) {
     List<String> keys =
         request.all("Object").stream().map(object -> Request.checkKey(object.text("Key"))).toList();
     if (keys.size() > MAX_DELETES) {
       throw new S3Error(400, "MalformedXML", "One request deletes at most 1,000 keys.");
     }
     Xml result = new Xml("DeleteResult");
-    if (!request.text("Quiet").equals("true")) {
-      keys.forEach(key -> result.add(new Xml("Deleted").add("Key", key)));
+    Map<Boolean, List<String>> allowed =
+        keys.stream().collect(Collectors.partitioningBy(key -> throttle.allows(key, true)));
+    List<String> taken = allowed.getOrDefault(true, List.of());
+    for (String key : allowed.getOrDefault(false, List.of())) {
+      result.add(new Xml("Error").add("Key", key).add("Code", "SlowDown"));
     }
-    return wholeBucket.delete(keys).thenApply(_ -> Response.xml(result));
+    if (!request.text("Quiet").equals("true")) {
+      taken.forEach(key -> result.add(new Xml("Deleted").add("Key", key)));
+    }
+    return wholeBucket.delete(taken).thenApply(_ -> Response.xml(result));
   }
 
   private CompletableFuture<Response> complete(Request request, Xml document) {

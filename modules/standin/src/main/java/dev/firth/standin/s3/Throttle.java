@@ -14,12 +14,18 @@ public final class Throttle {
    * @param writes a second in the whole bucket, as on one that S3 has not yet partitioned
    * @param reads likewise, lists included
    * @param connectionMbPerS how fast one connection carries bodies
+   * @param copyMbPerS how fast one request copies
    */
-  public record Limits(int writesPerPrefix, int writes, int reads, int connectionMbPerS) {
-    public static final Limits NONE = new Limits(0, 0, 0, 0);
+  public record Limits(
+      int writesPerPrefix, int writes, int reads, int connectionMbPerS, int copyMbPerS) {
+    public static final Limits NONE = new Limits(0, 0, 0, 0, 0);
 
     public Limits {
-      if (writesPerPrefix < 0 || writes < 0 || reads < 0 || connectionMbPerS < 0) {
+      if (writesPerPrefix < 0
+          || writes < 0
+          || reads < 0
+          || connectionMbPerS < 0
+          || copyMbPerS < 0) {
         throw new IllegalArgumentException("A limit must not be negative");
       }
     }
@@ -59,6 +65,10 @@ public final class Throttle {
   /** A connection carries one request at a time, so delaying each by this limits its speed. */
   long transferMs(long bytes) {
     return limits.connectionMbPerS() == 0 ? 0 : bytes / (limits.connectionMbPerS() * 1_000L);
+  }
+
+  long copyMs(long bytes) {
+    return limits.copyMbPerS() == 0 ? 0 : bytes / (limits.copyMbPerS() * 1_000L);
   }
 
   private boolean within(String counted, int limit, int sharers) {
