@@ -43,6 +43,13 @@ final class RequestBudget {
   /** Enough for the ticks of about 70 tables. */
   private static final double URGENT_FLOOR = 200;
 
+  /**
+   * A node's load comes in bursts, and refusals in a lull are due to other nodes. So its urgent
+   * rate is judged by the most that the store has lately taken of it, which fades by this each
+   * period.
+   */
+  private static final double PEAK_FADE = 0.95;
+
   /** The rise after the first calm period. It doubles with each further one. */
   private static final double FIRST_RISE = 0.02;
 
@@ -73,6 +80,7 @@ final class RequestBudget {
   private long settledMs = Long.MIN_VALUE / 2;
 
   private long calmPeriods = CALM_PERIODS;
+  private double urgentPeak;
   private int urgentCuts;
   private double shareBeforeCuts;
   private double rateBeforeCuts;
@@ -130,10 +138,14 @@ final class RequestBudget {
     if (tookMs < PERIOD_MS) {
       return;
     }
-    if (throttled >= THROTTLED_COUNT && throttled > THROTTLED_SHARE * answered) {
-      cut((double) throttled / answered, sentUrgent * 1e3 / tookMs, sentBackground * 1e3 / tookMs);
+    double share = (double) throttled / Math.max(1, answered);
+    double urgentRate = sentUrgent * 1e3 / tookMs;
+    urgentPeak *= Math.pow(PEAK_FADE, (double) tookMs / PERIOD_MS);
+    if (throttled >= THROTTLED_COUNT && share > THROTTLED_SHARE) {
+      cut(share, urgentRate, sentBackground * 1e3 / tookMs);
     } else if (loop.nowMs() - settledMs >= PERIOD_MS
         && (throttled == 0 || answered * THROTTLED_SHARE >= 1)) {
+      urgentPeak = Math.max(urgentPeak, urgentRate);
       rise(tookMs / PERIOD_MS);
     }
     periodStartMs = loop.nowMs();
@@ -157,9 +169,10 @@ final class RequestBudget {
       shareBeforeCuts = share;
       rateBeforeCuts = urgentRate;
     }
+    double least = Math.max(URGENT_FLOOR, Math.min(urgentPeak, urgent.rate()) / 2);
     if (urgentCuts < 2 || urgent.rate() > Math.max(URGENT_FLOOR, FUTILE_RATE * rateBeforeCuts)) {
       double left = taken - Math.min(floor, backgroundRate);
-      urgent.setRate(Math.max(URGENT_FLOOR, urgentCuts++ == 0 ? left : DEEP_CUT * left));
+      urgent.setRate(Math.max(least, urgentCuts++ == 0 ? left : DEEP_CUT * left));
     } else {
       urgentCuts = 0;
       urgent.setRate(UNLIMITED);
@@ -172,13 +185,15 @@ final class RequestBudget {
     double factor = 1 + Math.min(MAX_RISE, FIRST_RISE * Math.pow(2, (double) calmPeriods));
     urgentCuts = 0;
     calmPeriods += periods;
-    for (Pacer pacer : new Pacer[] {urgent, background}) {
-      if (pacer.waitedSince(periodStartMs)) {
-        pacer.setRate(pacer.rate() * factor);
-      }
+    if (urgent.waitedSince(periodStartMs)) {
+      urgent.setRate(Math.max(urgent.rate() * factor, (urgent.rate() + urgentPeak) / 2));
+    } else if (calmPeriods >= CALM_PERIODS) {
+      urgent.setRate(UNLIMITED);
+    }
+    if (background.waitedSince(periodStartMs)) {
+      background.setRate(background.rate() * factor);
     }
     if (calmPeriods >= CALM_PERIODS) {
-      urgent.setRate(UNLIMITED);
       background.setRate(Math.max(BACKGROUND_START, background.rate()));
     }
   }

@@ -114,6 +114,11 @@ final class Trial {
     rig.faults().hold(request -> keys.test(request.key()), ms);
   }
 
+  void throttleStore(int writesPerS) {
+    say("the store takes " + writesPerS + " writes a second");
+    datacenter.store().limitWrites(writesPerS);
+  }
+
   /** Offers some buckets a multiple of their usual rate, and waits until that is over. */
   void flood(Predicate<Bucket> which, double surge, long ms) {
     say("a flood of " + surge + " times the rate");
