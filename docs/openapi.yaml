@@ -257,20 +257,8 @@ paths:
     put:
       operationId: reportPart
       summary: Reports an attempt's files. The first complete attempt wins.
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [attempt, files]
-              properties:
-                attempt: { type: string }
-                files: { type: array, items: { type: string } }
-                partitions: { type: object, description: "By file and then by partition field, the values that statistics cannot show" }
-                expected_rows: { type: integer, format: int64 }
-                schema_id: { type: integer }
-                check_pages: { type: boolean, default: true }
+      parameters: [$ref: "#/components/parameters/ReportWait"]
+      requestBody: { $ref: "#/components/requestBodies/Report" }
       responses:
         "200":
           description: Whether this attempt won
@@ -280,6 +268,26 @@ paths:
                 type: object
                 properties:
                   accepted: { type: boolean }
+        "202": { $ref: "#/components/responses/ReportProgress" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/imports/{id}/parts/{part}/files:
+    parameters: [$ref: "#/components/parameters/Import", $ref: "#/components/parameters/Part"]
+    post:
+      operationId: handInFiles
+      summary: Has some of an attempt's files checked and copied ahead of its report
+      parameters: [$ref: "#/components/parameters/ReportWait"]
+      requestBody: { $ref: "#/components/requestBodies/Report" }
+      responses:
+        "200":
+          description: The report will not have to do these files
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  files: { type: integer }
+        "202": { $ref: "#/components/responses/ReportProgress" }
         default: { $ref: "#/components/responses/Error" }
 
   /api/imports/{id}/parts/{part}/failure:
@@ -428,6 +436,27 @@ components:
       { name: table, in: path, required: true, description: namespace.table, schema: { type: string } }
     Import: { name: id, in: path, required: true, schema: { type: string } }
     Part: { name: part, in: path, required: true, schema: { type: integer, minimum: 0 } }
+    ReportWait:
+      name: wait_ms
+      in: query
+      description: After so long, answer with the progress. Without it, wait for the outcome.
+      schema: { type: integer, minimum: 0, maximum: 60000 }
+
+  requestBodies:
+    Report:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [attempt, files]
+            properties:
+              attempt: { type: string }
+              files: { type: array, items: { type: string } }
+              partitions: { type: object, description: "By file and then by partition field, the values that statistics cannot show" }
+              expected_rows: { type: integer, format: int64 }
+              schema_id: { type: integer }
+              check_pages: { type: boolean, default: true }
 
   schemas:
     Import:
@@ -454,6 +483,16 @@ components:
         options: { type: object, description: "The planner's own, as it gave them" }
 
   responses:
+    ReportProgress:
+      description: The work goes on. Send the same request again, to any node.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              files: { type: integer }
+              checked: { type: integer }
+              copied: { type: integer }
     Import:
       description: The import's status
       content:

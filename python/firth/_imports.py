@@ -1,6 +1,6 @@
 import contextlib
 import uuid
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
@@ -18,8 +18,8 @@ from firth._schemas import to_arrow, to_iceberg
 from firth._sources import Source
 
 _TIMEOUT_S = 10
-# A report waits its turn behind the other workers' while the node reads their files.
-_REPORT_TIMEOUT_S = 60
+# After so long, a node answers a report with its progress, and is asked again.
+_REPORT_WAIT_S = 10
 # A commit's work grows with the files that the table has had, and with those that it replaces.
 _COMMIT_TIMEOUT_S = 60
 _FILES_ASKED_AT_ONCE = 50_000
@@ -137,7 +137,12 @@ class BulkImport:
                 fit(table, schema, renames.spelled(schema, table.schema))
                 for table in source.tables(schema)
             )
-            files = _upload(groups, attempt.location, store)
+            files = _upload(
+                groups,
+                attempt.location,
+                store,
+                lambda file: self.hand_in(attempt, [file], check_pages=False, wait=False),
+            )
             won = self.report(attempt, files, expected_rows=expected_rows, check_pages=False)
         except BaseException as error:
             # An earlier call with this attempt may have won meanwhile.
@@ -165,6 +170,7 @@ class BulkImport:
         With `expected_rows`, files that have any other number are refused, and the part stays
         missing. Take it from the source, so that an input which ends early cannot pass for whole.
         Without `check_pages`, you vouch that the pages can be decoded and no bounds hide a NaN.
+        It waits for as long as nodes are at work on the files.
         """
         body = {
             "attempt": attempt.id,
@@ -172,8 +178,22 @@ class BulkImport:
             "expected_rows": expected_rows,
             "check_pages": check_pages,
         }
-        path = f"{self._path}/parts/{attempt.part}"
-        return bool(self._cluster.call("PUT", path, body, _REPORT_TIMEOUT_S)["accepted"])
+        return bool(self._await("PUT", f"/parts/{attempt.part}", body)["accepted"])
+
+    def hand_in(
+        self, attempt: Attempt, files: Sequence[str], *, check_pages: bool = True, wait: bool = True
+    ) -> None:
+        """Has some files checked and copied while others are written, which shortens the report.
+
+        That must list them again, with the same `check_pages`. Without `wait`, this returns once a
+        node has the request, and it is the report that tells of a file that does not fit.
+        """
+        body = {"attempt": attempt.id, "files": list(files), "check_pages": check_pages}
+        below = f"/parts/{attempt.part}/files"
+        if wait:
+            self._await("POST", below, body)
+        else:
+            self._call("POST", f"{below}?wait_ms=0", body)
 
     def report_failure(self, part: int, message: str) -> None:
         """Tells the status why a part could not be done. It can still be tried again."""
@@ -206,6 +226,13 @@ class BulkImport:
 
     def _call(self, method: str, below: str, body: object = None) -> Any:
         return self._cluster.call(method, self._path + below, body, _TIMEOUT_S)
+
+    def _await(self, method: str, below: str, body: object) -> Any:
+        path = f"{self._path}{below}?wait_ms={_REPORT_WAIT_S * 1000}"
+        while True:
+            answer = self._cluster.call(method, path, body, _REPORT_WAIT_S + _TIMEOUT_S)
+            if "copied" not in answer:
+                return answer
 
     def _schemas(self, table: str) -> Any:
         """None if the import itself is to make the table, or the token may not load it."""
@@ -272,11 +299,18 @@ def _row_groups(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
         yield pa.Table.from_batches(batches)
 
 
-def _upload(groups: Iterator[pa.Table], folder: str, store: pyarrow.fs.FileSystem) -> list[str]:
+def _upload(
+    groups: Iterator[pa.Table],
+    folder: str,
+    store: pyarrow.fs.FileSystem,
+    hand_in: Callable[[str], None],
+) -> list[str]:
     files: list[str] = []
     # A repeat must not replace the files of an earlier call, which may have been committed.
     call = uuid.uuid4().hex[:16]
     for first in groups:
+        if files:
+            hand_in(files[-1])
         # By the bounds or the dictionary of UUIDs, Spark would skip rows that it looks for.
         usual = [(path, kind) for path, kind in _leaves(first.schema) if kind != pa.uuid()]
         files.append(f"{folder}/{call}-{len(files):05d}.parquet")

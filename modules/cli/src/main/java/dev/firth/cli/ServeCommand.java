@@ -6,6 +6,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.server.NodeServer;
 import dev.firth.server.ServerSettings;
 import dev.firth.server.net.Connections;
+import dev.firth.store.s3.Encryption;
 import dev.firth.store.s3.S3Settings;
 import dev.firth.store.s3.S3Store;
 import java.io.IOException;
@@ -61,6 +62,15 @@ final class ServeCommand implements Callable<Integer> {
 
   @Mixin StoreOptions store = new StoreOptions();
 
+  @Option(
+      names = "--sse",
+      paramLabel = "ALGORITHM",
+      description = "Ask for server-side encryption: AES256, aws:kms or aws:kms:dsse.")
+  @Nullable String sse;
+
+  @Option(names = "--sse-kms-key-id", paramLabel = "KEY", description = "The KMS key for --sse.")
+  @Nullable String sseKmsKeyId;
+
   @Option(names = "--name", description = "The node's name in logs and status (its address).")
   @Nullable String name;
 
@@ -85,7 +95,7 @@ final class ServeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     store.followEnvironment(System.getenv());
     ServerSettings settings = settings();
-    S3Settings s3 = store.settings(location);
+    S3Settings s3 = store.settings(location, new Encryption(sse, sseKmsKeyId));
     CompilerDirectives.install();
     NodeServer server = new NodeServer(settings, threads -> new S3Store(s3, threads));
     server.start();
@@ -152,6 +162,7 @@ final class ServeCommand implements Callable<Integer> {
       config.put("s3.endpoint", store.endpoint.toString());
       config.put("s3.path-style-access", "true");
     }
+    config.putAll(new Encryption(sse, sseKmsKeyId).properties());
     return config;
   }
 }

@@ -1,6 +1,7 @@
 package dev.firth.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.store.s3.Encryption;
 import dev.firth.store.s3.S3Settings;
 import java.net.URI;
 import java.util.List;
@@ -49,10 +50,15 @@ final class StoreOptions {
   }
 
   S3Settings settings(URI location) {
+    return settings(location, Encryption.NONE);
+  }
+
+  S3Settings settings(URI location, Encryption encryption) {
     return new S3Settings(
         location,
         endpoint,
         region,
-        DefaultCredentialsProvider.builder().asyncCredentialUpdateEnabled(true).build());
+        DefaultCredentialsProvider.builder().asyncCredentialUpdateEnabled(true).build(),
+        encryption);
   }
 }

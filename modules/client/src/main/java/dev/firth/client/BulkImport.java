@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * and throw {@link dev.firth.wire.FirthException} when they are refused.
  */
 public final class BulkImport {
-  /** A report waits its turn behind the other workers' while the node reads their files. */
-  private static final Duration REPORT_TIMEOUT = Duration.ofMinutes(1);
+  /** After so long, a node answers a report with its progress, and is asked again. */
+  private static final Duration REPORT_WAIT = Duration.ofSeconds(10);
 
   /** A commit's work grows with the files that the table has had, and with those it replaces. */
   private static final Duration COMMIT_TIMEOUT = Duration.ofMinutes(1);
@@ -27,6 +28,9 @@ public final class BulkImport {
    * @param input what the plan pinned for the part; a missing node if it pinned nothing
    */
   public record Attempt(int part, String id, String location, JsonNode input) {}
+
+  /** How many of a report's files have been checked, and how many of those copied. */
+  public record Progress(int files, int checked, int copied) {}
 
   private final Api api;
   private final String path;
@@ -61,7 +65,8 @@ public final class BulkImport {
   }
 
   /**
-   * Reports the Parquet files, by URI, that hold all of a part's rows.
+   * Reports the Parquet files, by URI, that hold all of a part's rows. It waits for as long as
+   * nodes are at work on them.
    *
    * @return false if another attempt has won the part. Nothing need be cleaned up.
    */
@@ -77,10 +82,20 @@ public final class BulkImport {
 
   /** As the first, with all that a report can say. */
   public boolean report(Attempt attempt, PartReport report) {
-    String part = path + "/parts/" + attempt.part();
-    return api.call("PUT", part, report.body(attempt.id()), REPORT_TIMEOUT)
-        .path("accepted")
-        .asBoolean();
+    return report(attempt, report, unheard -> {});
+  }
+
+  /** As the last, and tells how far the nodes are every ten seconds. */
+  public boolean report(Attempt attempt, PartReport report, Consumer<Progress> listener) {
+    return await("PUT", "", attempt, report, listener).path("accepted").asBoolean();
+  }
+
+  /**
+   * Has some of an attempt's files checked and copied while the others are still being written,
+   * which shortens the report. That must list them again, with the same settings.
+   */
+  public void handIn(Attempt attempt, PartReport some) {
+    await("POST", "/files", attempt, some, unheard -> {});
   }
 
   /**
@@ -130,6 +145,28 @@ public final class BulkImport {
 
   private ImportStatus commitWith(String query) {
     return new ImportStatus(api.call("POST", path + "/commit" + query, null, COMMIT_TIMEOUT));
+  }
+
+  private JsonNode await(
+      String method,
+      String below,
+      Attempt attempt,
+      PartReport report,
+      Consumer<Progress> listener) {
+    String target =
+        path + "/parts/" + attempt.part() + below + "?wait_ms=" + REPORT_WAIT.toMillis();
+    while (true) {
+      JsonNode answer =
+          api.call(method, target, report.body(attempt.id()), REPORT_WAIT.plus(TIMEOUT));
+      if (!answer.has("copied")) {
+        return answer;
+      }
+      listener.accept(
+          new Progress(
+              answer.path("files").asInt(),
+              answer.path("checked").asInt(),
+              answer.path("copied").asInt()));
+    }
   }
 
   private JsonNode call(String method, String below, @Nullable Object body) {

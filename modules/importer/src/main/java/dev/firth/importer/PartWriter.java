@@ -70,6 +70,11 @@ final class PartWriter implements AutoCloseable {
         new OpenFiles(() -> new FileSeries(rowSchema(), batchBytes, this::upload), forOpenFiles);
   }
 
+  /** The files so far, as a view that any thread may read. */
+  Map<String, Map<String, JsonNode>> written() {
+    return written;
+  }
+
   /** Ends the part, and gives its files, each with the partition values to be stated for it. */
   Map<String, Map<String, JsonNode>> finish() throws IOException {
     openFiles.finish();

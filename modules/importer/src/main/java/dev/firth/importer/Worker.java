@@ -5,7 +5,6 @@ import dev.firth.client.BulkImport;
 import dev.firth.client.BulkImport.Attempt;
 import dev.firth.client.FirthClient;
 import dev.firth.client.ImportStatus;
-import dev.firth.client.PartReport;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.input.Range;
@@ -125,8 +124,9 @@ public final class Worker {
       Attempt attempt = bulk.attempt(part);
       Map<String, Map<String, JsonNode>> files;
       try (var writer =
-          new PartWriter(
-              attempt, spec, readers, options.units(), stores, memory, forPages, forOpenFiles)) {
+              new PartWriter(
+                  attempt, spec, readers, options.units(), stores, memory, forPages, forOpenFiles);
+          var _ = new HandIns(bulk, attempt, spec, writer.written())) {
         Parallel.each(
             pieces(attempt.input(), options.split()),
             PIECES_AT_ONCE,
@@ -136,12 +136,7 @@ public final class Worker {
             });
         files = writer.finish();
       }
-      bulk.report(
-          attempt,
-          PartReport.of(new ArrayList<>(files.keySet()))
-              .withPartitions(spec.fields().isEmpty() ? Map.of() : files)
-              .withSchemaId(spec.schema().schemaId())
-              .withoutPageCheck());
+      bulk.report(attempt, HandIns.reportOf(files, spec));
     } catch (FirthException e) {
       // Others may have finished the whole import meanwhile, and its inputs may be gone.
       if (e.code() != ErrorCode.CONFLICT || bulk.status().state() != ImportStatus.State.COMMITTED) {

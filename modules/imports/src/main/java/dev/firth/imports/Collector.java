@@ -159,11 +159,7 @@ final class Collector {
   /** The first look deletes the list of files too. Without it, all that the winner made is left. */
   private CompletableFuture<Void> collectPart(Standing closed, int part, PartRecord winner) {
     String folder = closed.folderOf(part, winner);
-    String won =
-        folder
-            + (winner.isCopied()
-                ? PartRecord.copyPrefix(winner.attempt(), winner.nonce())
-                : winner.attempt() + "/");
+    String won = folder + PartRecord.copyPrefix(winner.attempt());
     Function<PartRecord.FileList, Stream<String>> named =
         list ->
             list.copies() == null

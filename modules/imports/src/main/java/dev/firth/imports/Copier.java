@@ -8,32 +8,41 @@ import dev.firth.imports.footer.Misfit;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
+import dev.firth.store.CopyPlan;
 import dev.firth.store.Storage;
 import dev.firth.store.StoreException;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * Has the store copy checked files to where workers cannot write, so that the table keeps the bytes
  * that were checked.
  *
- * <p>A copy's name takes nothing from the worker's, which could make it match a worker's grant.
- * Each try has a name of its own, so one that lands late replaces nothing.
+ * <p>S3 makes each copy slowly and any number at once, while a store of a few disks is soon full.
+ * So the window of copies widens while they are quick, and narrows when they are not.
  */
 final class Copier {
-  /** So many small files are copied at once, which keeps up with the reading of their footers. */
-  private static final int PLACES = 256;
-
-  /** A large copy holds a connection for long, and streaming writes need the rest. */
-  private static final int MOST_PLACES_EACH = 8;
+  /** A file takes a place for each MB, up to this many for each request that copies it. */
+  private static final int PLACES_PER_REQUEST = 8;
 
   private static final long BYTES_PER_PLACE = 1 << 20;
+  private static final int MOST_REQUESTS = 512;
+  private static final int LEAST_PLACES = 32 * PLACES_PER_REQUEST;
+
+  /** A request is quick if it copies at this speed, which is about half of S3's. */
+  private static final long QUICK_BYTES_PER_MS = 35_000;
+
+  private static final long TRIP_MS = 500;
 
   private static final int TRIES = 8;
+
+  /** A try that the store throttles has cost it nothing, and the budget paces the next. */
+  private static final int THROTTLED_TRIES = 60;
+
   private static final long FIRST_PAUSE_MS = 100;
   private static final long LOOK_EVERY_MS = 1_000;
 
@@ -42,7 +51,7 @@ final class Copier {
 
   private final Loop loop;
   private final Storage storage;
-  private final Gate copies = new Gate(PLACES);
+  private final Gate window = new Gate(LEAST_PLACES);
   private long landedLateMs = Long.MIN_VALUE;
 
   Copier(Loop loop, Storage storage) {
@@ -51,45 +60,82 @@ final class Copier {
   }
 
   /** The keys of the copies, in the files' order. After a failure, no more are begun. */
-  CompletableFuture<List<String>> copy(List<Checked> files, String prefix) {
-    CompletableFuture<List<String>> result = new CompletableFuture<>();
-    // A report queues only what could run at once, so a later one need not wait for all its files.
-    Gate queued = new Gate(PLACES);
-    Futures.pipe(
-        Futures.map(
-            IntStream.range(0, files.size()).boxed().toList(),
-            i ->
-                inTurn(
-                    queued,
-                    files.get(i),
-                    () ->
-                        result.isDone()
-                            ? failedFuture(result.exceptionNow())
-                            : copy(files.get(i), prefix + i, 0)
-                                .whenComplete(
-                                    (_, error) -> {
-                                      if (error != null) {
-                                        result.completeExceptionally(error);
-                                      }
-                                    }))),
-        result);
-    return result;
+  CompletableFuture<List<String>> copy(
+      List<Checked> files, KeptCopies kept, ReportProgress progress) {
+    Batch batch = new Batch(files, kept, progress);
+    batch.queueNext();
+    return batch.result;
   }
 
-  private <T> CompletableFuture<T> inTurn(
-      Gate queued, Checked file, Supplier<CompletableFuture<T>> work) {
-    int places =
-        Math.clamp(
-            Math.ceilDiv(file.file().fileSizeInBytes(), BYTES_PER_PLACE), 1, MOST_PLACES_EACH);
-    return queued.run(places, () -> copies.run(places, work));
+  /** It has one file at a time in the queue for the window, so that reports take turns. */
+  private final class Batch {
+    final CompletableFuture<List<String>> result = new CompletableFuture<>();
+    private final List<CompletableFuture<String>> keys = new ArrayList<>();
+    private final List<Checked> files;
+    private final KeptCopies kept;
+    private final ReportProgress progress;
+
+    Batch(List<Checked> files, KeptCopies kept, ReportProgress progress) {
+      this.files = files;
+      this.kept = kept;
+      this.progress = progress;
+    }
+
+    void queueNext() {
+      while (keys.size() < files.size()) {
+        Checked file = files.get(keys.size());
+        Optional<KeptCopies.Copy> made = kept.find(file.file().location(), file.etag());
+        if (made.isEmpty()) {
+          Futures.on(
+              window.run(places(file), () -> begin(file)),
+              _ -> progress.copied++,
+              result::completeExceptionally);
+          return;
+        }
+        progress.copied++;
+        keys.add(completedFuture(made.get().key()));
+      }
+      Futures.pipe(Futures.map(keys, key -> key), result);
+    }
+
+    private CompletableFuture<String> begin(Checked file) {
+      if (result.isDone()) {
+        return failedFuture(result.exceptionNow());
+      }
+      progress.requireWanted();
+      CompletableFuture<String> key = copy(file, kept, 0, 0);
+      keys.add(key);
+      loop.execute(this::queueNext);
+      return key;
+    }
   }
 
-  private CompletableFuture<String> copy(Checked file, String stem, int tried) {
+  private long places(Checked file) {
+    long bytes = file.file().fileSizeInBytes();
+    long least = Math.ceilDiv(window.limit(), MOST_REQUESTS);
+    return Math.clamp(Math.ceilDiv(bytes, BYTES_PER_PLACE), least, PLACES_PER_REQUEST)
+        * CopyPlan.of(bytes).atOnce();
+  }
+
+  /** The window doubles or halves with each round of copies. It widens only while it is in use. */
+  private void adapt(Checked file, long tookMs) {
+    long bytes = file.file().fileSizeInBytes();
+    CopyPlan plan = CopyPlan.of(bytes);
+    long quickMs = plan.rounds() * (TRIP_MS + plan.partBytes() / QUICK_BYTES_PER_MS);
+    long places = places(file);
+    long step = tookMs > quickMs ? -Math.ceilDiv(places, 2) : window.admits(places) ? 0 : places;
+    window.setLimit(
+        Math.clamp(window.limit() + step, LEAST_PLACES, MOST_REQUESTS * PLACES_PER_REQUEST));
+  }
+
+  private CompletableFuture<String> copy(Checked file, KeptCopies kept, int failed, int throttled) {
     String uri = file.file().location();
-    String to = stem + "-" + tried + ".parquet";
+    String to = kept.newKey(file, loop.nonce());
     long begunMs = loop.nowMs();
     return storage
         .copy(storage.key(uri).orElseThrow(), file.etag(), file.file().fileSizeInBytes(), to)
+        .whenComplete(
+            (_, error) -> adapt(file, error == null ? loop.nowMs() - begunMs : Long.MAX_VALUE))
         .thenApply(
             copied -> {
               if (!copied) {
@@ -102,15 +148,21 @@ final class Copier {
               if (!(Futures.cause(error) instanceof StoreException e)) {
                 return failedFuture(error);
               }
-              if (!e.retry() || tried + 1 == TRIES) {
+              if (!e.retry() || failed + 1 == TRIES || throttled + 1 == THROTTLED_TRIES) {
                 throw new FirthException(
                     ErrorCode.UNAVAILABLE,
                     "The store failed to copy %s to %s: %s".formatted(uri, to, e.getMessage()));
               }
+              if (e.throttled()) {
+                return loop.sleep(loop.random().nextLong(LOOK_EVERY_MS))
+                    .thenCompose(_ -> copy(file, kept, failed, throttled + 1));
+              }
               long failedMs = loop.nowMs();
-              return loop.sleep(FIRST_PAUSE_MS << tried)
+              return loop.sleep(FIRST_PAUSE_MS << failed)
                   .thenCompose(_ -> lands(to, failedMs, Math.min(failedMs - begunMs, QUIET_MS)))
-                  .thenCompose(there -> there ? completedFuture(to) : copy(file, stem, tried + 1));
+                  .thenCompose(
+                      there ->
+                          there ? completedFuture(to) : copy(file, kept, failed + 1, throttled));
             });
   }
 

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.firth.imports.loaded.SourceFile;
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.Access.Scope;
@@ -57,16 +58,21 @@ final class ImportsApi implements ApiHandler {
 
   @Override
   public CompletableFuture<ApiResponse> handle(ApiRequest request) {
-    return route(request).thenApply(answer -> ApiResponse.json(200, answer));
-  }
-
-  private CompletableFuture<? extends JsonNode> route(ApiRequest request) {
-    List<String> path = request.path();
-    List<String> shape = new ArrayList<>(path);
+    List<String> shape = new ArrayList<>(request.path());
     for (int i = 0; i < shape.size(); i += 2) {
       shape.set(i, "*");
     }
-    return switch (request.method() + " /" + String.join("/", shape)) {
+    String route = request.method() + " /" + String.join("/", shape);
+    return switch (route) {
+      case "PUT /*/parts/*" -> report(request, true);
+      case "POST /*/parts/*/files" -> report(request, false);
+      default -> route(route, request).thenApply(answer -> ApiResponse.json(200, answer));
+    };
+  }
+
+  private CompletableFuture<? extends JsonNode> route(String route, ApiRequest request) {
+    List<String> path = request.path();
+    return switch (route) {
       case "GET /" -> listing.list(request.access(), limit(request));
       case "PUT /*" -> open(request);
       case "GET /*" -> status(request);
@@ -75,7 +81,6 @@ final class ImportsApi implements ApiHandler {
       case "POST /*/commit" -> onPlan(request, p -> commit(p, commitOptions(p, request)));
       case "POST /*/abort" -> onPlan(request, this::abort);
       case "POST /*/parts/*/attempts" -> onPlan(request, p -> attempt(p, p.part(path.get(2))));
-      case "PUT /*/parts/*" -> onPlan(request, p -> notedReport(p, p.part(path.get(2)), request));
       case "PUT /*/parts/*/failure" ->
           onPlan(request, p -> failure(p, p.part(path.get(2)), request));
       case "PUT /*/workers/*" -> onPlan(request, p -> heartbeat(p, path.get(2), request));
@@ -86,8 +91,8 @@ final class ImportsApi implements ApiHandler {
     };
   }
 
-  private CompletableFuture<ObjectNode> onPlan(
-      ApiRequest request, Function<Plan, CompletableFuture<ObjectNode>> action) {
+  private <T> CompletableFuture<T> onPlan(
+      ApiRequest request, Function<Plan, CompletableFuture<T>> action) {
     request.access().requireAnywhere(Scope.IMPORT);
     return visiblePlan(request)
         .thenCompose(
@@ -190,10 +195,6 @@ final class ImportsApi implements ApiHandler {
         : lifecycle.commit(now, progress, options);
   }
 
-  private CompletableFuture<ObjectNode> notedReport(Plan plan, int part, ApiRequest request) {
-    return notes.noting(plan, part, ErrorCode.INVALID, () -> report(plan, part, request));
-  }
-
   private CompletableFuture<ObjectNode> heartbeat(Plan plan, String worker, ApiRequest request) {
     if (!ID.matcher(worker).matches()) {
       throw new FirthException(ErrorCode.INVALID, "A worker's name has the form of an import's ID");
@@ -243,12 +244,36 @@ final class ImportsApi implements ApiHandler {
             });
   }
 
-  private CompletableFuture<ObjectNode> report(Plan plan, int part, ApiRequest request) {
-    return loop.compute(() -> Json.readRequest(request.body(), Report.class))
-        .thenCompose(
-            report ->
-                lifecycle.standing(plan).thenCompose(now -> reports.accept(now, part, report)))
-        .thenApply(accepted -> Json.MAPPER.createObjectNode().put("accepted", accepted));
+  /** Takes a part's report or, unless it is {@code whole}, some of its files ahead of that. */
+  private CompletableFuture<ApiResponse> report(ApiRequest request, boolean whole) {
+    Reports.Patience patience = new Reports.Patience(waitMs(request), request.abandoned());
+    return onPlan(
+            request,
+            plan -> {
+              int part = plan.part(request.path().get(2));
+              return notes.noting(
+                  plan,
+                  part,
+                  ErrorCode.INVALID,
+                  () ->
+                      Futures.both(
+                          loop.compute(() -> Json.readRequest(request.body(), Report.class)),
+                          lifecycle.standing(plan),
+                          (report, now) ->
+                              whole
+                                  ? reports.accept(now, part, report, patience)
+                                  : reports.handIn(now, part, report, patience)));
+            })
+        .thenApply(
+            answer -> ApiResponse.json(answer instanceof Reports.Unfinished ? 202 : 200, answer));
+  }
+
+  private static @Nullable Long waitMs(ApiRequest request) {
+    String ms = request.query().get("wait_ms");
+    if (ms != null && !(ms.matches("[0-9]{1,5}") && Long.parseLong(ms) <= 60_000)) {
+      throw new FirthException(ErrorCode.INVALID, "'wait_ms' is a number from 0 to 60000");
+    }
+    return ms == null ? null : Long.valueOf(ms);
   }
 
   private CompletableFuture<ObjectNode> inputs(Plan plan) {

@@ -26,8 +26,6 @@ import org.apache.iceberg.PartitionSpec;
  * only the few at the front hold manifest entries, however many wait.
  */
 final class Inspector {
-  private static final int MAX_WAITING_FILES = 100_000;
-
   private static final int FILES_AT_ONCE = 256;
 
   /** A larger footer is parsed in the background. */
@@ -57,7 +55,6 @@ final class Inspector {
 
   private final long heapBytes;
   private final long maxColumns;
-  private int waitingFiles;
   private long heldColumns;
 
   /**
@@ -74,17 +71,15 @@ final class Inspector {
 
   /**
    * Gives the entries of a report's files to {@code use}, and holds their room until that has
-   * ended. Fails at the first that does not fit, and reads no more.
+   * ended. Fails at the first that does not fit, and reads no more. Of a file that has been copied,
+   * it reads only the footer.
    */
   <T> CompletableFuture<T> inspect(
-      Report report, PartitionSpec spec, Function<List<Checked>, CompletableFuture<T>> use) {
-    int count = report.files().size();
-    if (waitingFiles + count > MAX_WAITING_FILES) {
-      throw new FirthException(
-          ErrorCode.OVERLOADED,
-          "This node has " + waitingFiles + " files to check. Report again, here or on another");
-    }
-    waitingFiles += count;
+      Report report,
+      PartitionSpec spec,
+      KeptCopies kept,
+      ReportProgress progress,
+      Function<List<Checked>, CompletableFuture<T>> use) {
     CompletableFuture<List<Checked>> result = new CompletableFuture<>();
     Room room = new Room();
     Function<String, CompletableFuture<Checked>> checkInTurn =
@@ -92,14 +87,17 @@ final class Inspector {
             reads
                 .run(
                     1,
-                    () ->
-                        result.isDone()
-                            ? failedFuture(result.exceptionNow())
-                            : check(file, report, spec).thenApply(room::hold))
+                    () -> {
+                      progress.requireWanted();
+                      return result.isDone()
+                          ? failedFuture(result.exceptionNow())
+                          : check(file, report, spec, kept).thenApply(room::hold);
+                    })
                 .whenComplete(
                     (_, error) -> {
-                      waitingFiles--;
-                      if (error != null) {
+                      if (error == null) {
+                        progress.checked++;
+                      } else {
                         Throwable cause = Futures.cause(error);
                         result.completeExceptionally(
                             cause instanceof Misfit m ? m.of(file) : cause);
@@ -136,7 +134,8 @@ final class Inspector {
     }
   }
 
-  private CompletableFuture<Checked> check(String file, Report report, PartitionSpec spec) {
+  private CompletableFuture<Checked> check(
+      String file, Report report, PartitionSpec spec, KeptCopies kept) {
     String key = storage.key(file).orElseThrow();
     Function<Blob, FileCheck.Entry> judge =
         tail ->
@@ -159,7 +158,15 @@ final class Inspector {
                                   needed > SMALL_BYTES
                                       ? loop.background(() -> judge.apply(tail))
                                       : loop.compute(() -> judge.apply(tail)))
-                          .thenCompose(entry -> checkPages(key, first.etag(), entry, report)));
+                          .thenCompose(
+                              entry ->
+                                  kept.find(file, first.etag())
+                                      .map(
+                                          copy ->
+                                              completedFuture(
+                                                  checked(entry, copy.content(), first.etag())))
+                                      .orElseGet(
+                                          () -> checkPages(key, first.etag(), entry, report))));
             });
   }
 
@@ -175,8 +182,11 @@ final class Inspector {
     return (check.isDone()
             ? Futures.done()
             : openFiles.run(check.length(), () -> readOn(key, etag, check)))
-        .thenApply(
-            _ -> new Checked(entry.file(), entry.byName(), entry.outline(), check.content(), etag));
+        .thenApply(_ -> checked(entry, check.content(), etag));
+  }
+
+  private static Checked checked(FileCheck.Entry entry, long content, String etag) {
+    return new Checked(entry.file(), entry.byName(), entry.outline(), content, etag);
   }
 
   private CompletableFuture<Void> readOn(String key, String etag, PageCheck check) {

@@ -70,7 +70,7 @@ final class PartCheck {
                   listed.stream()
                       .filter(file -> file.key().startsWith(won))
                       .collect(toMap(file -> storage.uri(file.key()), Listed::etag));
-              String copied = folder + PartRecord.copyPrefix(record.attempt(), record.nonce());
+              String copied = folder + PartRecord.copyPrefix(record.attempt());
               List<String> copies =
                   etags.keySet().stream()
                       .filter(key -> key.startsWith(copied))

@@ -55,9 +55,9 @@ record PartRecord(
     return copies != null;
   }
 
-  /** How the names of a report's copies start, within the part's kept folder. */
-  static String copyPrefix(String attempt, String nonce) {
-    return attempt + "/" + nonce + "-";
+  /** How the names of an attempt's copies start, within the part's kept folder. */
+  static String copyPrefix(String attempt) {
+    return attempt + "/";
   }
 
   long bytes() {

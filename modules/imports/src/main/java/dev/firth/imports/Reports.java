@@ -10,6 +10,7 @@ import dev.firth.imports.footer.Misfit;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
+import dev.firth.store.Listed;
 import dev.firth.store.Priority;
 import dev.firth.store.Storage;
 import dev.firth.tables.Definition;
@@ -21,7 +22,11 @@ import dev.firth.wire.FirthException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -35,7 +40,22 @@ import org.jspecify.annotations.Nullable;
  * that a commit has only to gather one record for each part.
  */
 final class Reports {
-  private record Key(String folder, Report report) {}
+  /** Bounds the names and entries of the reports that a node works on. */
+  private static final int MAX_FILES = 100_000;
+
+  /** How long a caller waits for the outcome, and whether it has hung up. */
+  record Patience(@Nullable Long ms, BooleanSupplier abandoned) {}
+
+  /** What a worker is told. */
+  sealed interface Answer {}
+
+  record Judged(boolean accepted) implements Answer {}
+
+  record HandedIn(int files) implements Answer {}
+
+  record Unfinished(int files, int checked, int copied) implements Answer {}
+
+  private record Key(String folder, Report report, boolean whole) {}
 
   private final Loop loop;
   private final Storage storage;
@@ -49,7 +69,9 @@ final class Reports {
   private final Inspector ofPages;
 
   /** A worker that gives up waiting and reports again joins its first report. */
-  private final Map<Key, CompletableFuture<PartRecord>> inFlight = new HashMap<>();
+  private final Map<Key, ReportJob> jobs = new HashMap<>();
+
+  private int filesInHand;
 
   Reports(Loop loop, Storage storage, Records records, ImportTables tables) {
     this.loop = loop;
@@ -63,10 +85,34 @@ final class Reports {
     this.ofPages = new Inspector(loop, paced, heapBytes);
   }
 
-  /** Whether this attempt is the one that won the part. The answer never changes. */
-  CompletableFuture<Boolean> accept(Standing now, int part, Report report) {
+  /** Tells whether this attempt is the one that won the part. That answer never changes. */
+  CompletableFuture<Answer> accept(Standing now, int part, Report report, Patience patience) {
+    return submit(
+        now,
+        part,
+        new Key(now.partFolder(part), report, true),
+        patience,
+        winner -> new Judged(won(report, winner.orElseThrow())));
+  }
+
+  /** Checks and copies some of an attempt's files, so that its report will not have to. */
+  CompletableFuture<Answer> handIn(Standing now, int part, Report report, Patience patience) {
+    return submit(
+        now,
+        part,
+        new Key(now.partFolder(part), report, false),
+        patience,
+        _ -> new HandedIn(report.files().size()));
+  }
+
+  private CompletableFuture<Answer> submit(
+      Standing now,
+      int part,
+      Key key,
+      Patience patience,
+      Function<Optional<PartRecord>, Answer> answer) {
     Plan plan = now.plan();
-    report.check(storage.uri(now.partFolder(part)));
+    key.report().check(storage.uri(now.partFolder(part)));
     // A late worker may have written its files after the collector came by.
     CompletableFuture<Void> noted = now.is(State.OPEN) ? Futures.done() : records.markPending(plan);
     return noted
@@ -78,8 +124,42 @@ final class Reports {
               return records.part(plan, part);
             })
         .thenCompose(
-            first -> first.isPresent() ? completedFuture(first.get()) : once(now, part, report))
-        .thenApply(winner -> won(report, winner));
+            first ->
+                first.isPresent()
+                    ? completedFuture(answer.apply(first))
+                    : await(now, part, key, patience, answer));
+  }
+
+  /** A caller that will ask again is not refused by a node that is full. It just waits its time. */
+  private CompletableFuture<Answer> await(
+      Standing open,
+      int part,
+      Key key,
+      Patience patience,
+      Function<Optional<PartRecord>, Answer> answer) {
+    boolean isNew = !jobs.containsKey(key);
+    ReportJob job = jobs.computeIfAbsent(key, _ -> newJob(open, part, key));
+    CompletableFuture<Answer> reply = new CompletableFuture<>();
+    job.join(() -> !reply.isDone() && !patience.abandoned().getAsBoolean());
+    if (patience.ms() instanceof Long ms) {
+      ReportProgress progress = job.progress();
+      int files = key.report().files().size();
+      loop.schedule(
+          ms, () -> reply.complete(new Unfinished(files, progress.checked, progress.copied)));
+    }
+    Futures.on(
+        job.result().whenComplete((_, _) -> jobs.remove(key, job)).thenApply(answer),
+        reply::complete,
+        error -> {
+          boolean full = error instanceof FirthException e && e.code() == ErrorCode.OVERLOADED;
+          if (!full || patience.ms() == null) {
+            reply.completeExceptionally(error);
+          }
+        });
+    if (isNew) {
+      job.start();
+    }
+    return reply;
   }
 
   private static boolean won(Report report, PartRecord winner) {
@@ -92,29 +172,83 @@ final class Reports {
     return won;
   }
 
-  private CompletableFuture<PartRecord> once(Standing open, int part, Report report) {
-    Key key = new Key(open.partFolder(part), report);
-    CompletableFuture<PartRecord> running = inFlight.get(key);
-    if (running != null) {
-      return running;
-    }
+  private ReportJob newJob(Standing open, int part, Key key) {
+    Report report = key.report();
+    ReportProgress progress = new ReportProgress();
+    String claimKey = open.keptFolder(part) + report.attempt() + ".claim";
+    String name = UUID.nameUUIDFromBytes(Json.write(key)).toString();
+    return new ReportJob(
+        loop,
+        new Claim(loop, storage, claimKey, name, progress),
+        progress,
+        new ReportJob.Work() {
+          @Override
+          public CompletableFuture<Optional<PartRecord>> settled() {
+            return records.part(open.plan(), part);
+          }
+
+          @Override
+          public void requireRoom() {
+            if (filesInHand + report.files().size() > MAX_FILES) {
+              throw new FirthException(
+                  ErrorCode.OVERLOADED,
+                  "This node has %d files to check and copy. Report again, here or on another"
+                      .formatted(filesInHand));
+            }
+          }
+
+          @Override
+          public CompletableFuture<Optional<PartRecord>> run(boolean resumed) {
+            requireRoom();
+            filesInHand += report.files().size();
+            String prefix = open.keptFolder(part) + PartRecord.copyPrefix(report.attempt());
+            return (resumed ? storage.list(prefix) : completedFuture(List.<Listed>of()))
+                .thenCompose(listed -> process(open, part, key, prefix, listed, progress))
+                .whenComplete((_, _) -> filesInHand -= report.files().size());
+          }
+        });
+  }
+
+  private CompletableFuture<Optional<PartRecord>> process(
+      Standing open,
+      int part,
+      Key key,
+      String prefix,
+      List<Listed> listed,
+      ReportProgress progress) {
+    Report report = key.report();
     Definition current = requireNonNull(open.table());
     Definition table = asOf(current, report.schemaId());
-    CompletableFuture<PartRecord> started =
-        (report.checksPages() ? ofPages : ofFooters)
-            .inspect(
-                report,
-                table.spec(),
-                files ->
-                    keep(
-                        open,
-                        part,
-                        table,
-                        report,
-                        table.schemaId() == current.schemaId() ? files : withIds(files)))
-            .thenCompose(record -> records.createPart(open.plan(), part, record));
-    inFlight.put(key, started);
-    return started.whenComplete((_, _) -> inFlight.remove(key));
+    KeptCopies kept = new KeptCopies(prefix, report, table.spec(), listed);
+    return (report.checksPages() ? ofPages : ofFooters)
+        .inspect(
+            report,
+            table.spec(),
+            kept,
+            progress,
+            files -> {
+              List<Checked> reported =
+                  table.schemaId() == current.schemaId() ? files : withIds(files);
+              if (!key.whole()) {
+                return copier
+                    .copy(filled(reported), kept, progress)
+                    .thenApply(_ -> Optional.empty());
+              }
+              report.checkRows(rows(reported));
+              return copier
+                  .copy(filled(reported), kept, progress)
+                  .thenCompose(keys -> keep(open, part, table, report, reported, keys))
+                  .thenCompose(record -> records.createPart(open.plan(), part, record))
+                  .thenApply(Optional::of);
+            });
+  }
+
+  private static List<Checked> filled(List<Checked> files) {
+    return files.stream().filter(one -> one.file().recordCount() > 0).toList();
+  }
+
+  private static long rows(List<Checked> files) {
+    return files.stream().mapToLong(one -> one.file().recordCount()).sum();
   }
 
   /**
@@ -154,14 +288,17 @@ final class Reports {
     return files;
   }
 
-  /** Copies the files, writes their manifest and list, and answers with the record of those. */
+  /** Writes the manifest and the list of the copies, and answers with the record of those. */
   private CompletableFuture<PartRecord> keep(
-      Standing open, int part, Definition table, Report report, List<Checked> reported) {
+      Standing open,
+      int part,
+      Definition table,
+      Report report,
+      List<Checked> reported,
+      List<String> keys) {
     String nonce = loop.nonce();
     String folder = open.keptFolder(part);
-    List<Checked> filled = reported.stream().filter(one -> one.file().recordCount() > 0).toList();
-    long rows = filled.stream().mapToLong(one -> one.file().recordCount()).sum();
-    report.checkRows(rows);
+    List<Checked> filled = filled(reported);
     boolean byName = reported.stream().anyMatch(one -> one.byName());
     List<String> versions = filled.stream().map(Checked::etag).toList();
     Map<String, String> etags =
@@ -169,43 +306,35 @@ final class Reports {
     int nameStart = storage.uri(open.partFolder(part) + report.attempt() + "/").length();
     List<String> names =
         filled.stream().map(one -> one.file().location().substring(nameStart)).toList();
-    return copier
-        .copy(filled, folder + PartRecord.copyPrefix(report.attempt(), nonce))
-        .thenCompose(
-            keys -> {
-              List<String> copies = keys.stream().map(k -> k.substring(folder.length())).toList();
-              CompletableFuture<Void> list =
-                  storage.put(
-                      PartRecord.fileListKey(folder, nonce),
-                      Json.write(
-                          new PartRecord.FileList(Versioned.FORMAT, names, versions, copies)));
-              CompletableFuture<? extends @Nullable Part> manifest =
-                  filled.isEmpty()
-                      ? completedFuture(null)
-                      : tables.writeManifest(
-                          table,
-                          PartRecord.manifestKey(folder, nonce),
-                          open.plan().snapshotId(),
-                          moved(filled, keys, table.spec()),
-                          byName);
-              return manifest.thenCombine(
-                  list,
-                  (written, _) ->
-                      new PartRecord(
-                          Versioned.FORMAT,
-                          nonce,
-                          report.attempt(),
-                          report.digest(),
-                          PartRecord.digestOfEtags(etags),
-                          Report.digest(copies),
-                          names.size(),
-                          rows,
-                          filled.stream().mapToLong(Checked::outline).sum(),
-                          report.checksPages()
-                              ? filled.stream().mapToLong(Checked::content).sum()
-                              : null,
-                          written));
-            });
+    List<String> copies = keys.stream().map(k -> k.substring(folder.length())).toList();
+    CompletableFuture<Void> list =
+        storage.put(
+            PartRecord.fileListKey(folder, nonce),
+            Json.write(new PartRecord.FileList(Versioned.FORMAT, names, versions, copies)));
+    CompletableFuture<? extends @Nullable Part> manifest =
+        filled.isEmpty()
+            ? completedFuture(null)
+            : tables.writeManifest(
+                table,
+                PartRecord.manifestKey(folder, nonce),
+                open.plan().snapshotId(),
+                moved(filled, keys, table.spec()),
+                byName);
+    return manifest.thenCombine(
+        list,
+        (written, _) ->
+            new PartRecord(
+                Versioned.FORMAT,
+                nonce,
+                report.attempt(),
+                report.digest(),
+                PartRecord.digestOfEtags(etags),
+                Report.digest(copies),
+                names.size(),
+                rows(filled),
+                filled.stream().mapToLong(Checked::outline).sum(),
+                report.checksPages() ? filled.stream().mapToLong(Checked::content).sum() : null,
+                written));
   }
 
   private List<DataFile> moved(List<Checked> files, List<String> keys, PartitionSpec spec) {

@@ -335,11 +335,12 @@ class CommitChecksTest {
   void aFileThatChangesBetweenItsCheckAndItsCopyIsRefused() {
     node.ask("PUT night", PLAN);
     ObjectNode report = upload("night", 0, 1);
-    CompletableFuture<Void> pause = node.store.holdWrites("tables/");
+    String key = report.at("/files/0").asText().substring(store.root().length());
+    String copies = key.replace("/_imports/", "/_imported/").replaceFirst("[^/]*$", "");
+    CompletableFuture<Void> pause = node.store.holdWrites(copies);
     CompletableFuture<JsonNode> answer = node.start("PUT night/parts/0", report);
     loop.advance(5_000);
 
-    String key = report.at("/files/0").asText().substring(store.root().length());
     store.put(key, parquet(1, "8")).join();
     pause.complete(null);
 

@@ -9,6 +9,7 @@ import dev.firth.store.Storage;
 import io.netty.buffer.Unpooled;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -17,7 +18,7 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.junit.jupiter.api.Test;
 
-/** How reports share a node's copies. A client waits a minute for the first answer to one. */
+/** How reports share a node's copies. */
 class CopierTest {
   private final ManualLoop loop = new ManualLoop(0);
   private final MemoryStore store = new MemoryStore(loop::wallMs);
@@ -36,12 +37,24 @@ class CopierTest {
   }
 
   @Test
-  void largeFilesTakeFewConnections() {
-    var other = copy(0, 100, 25 << 20);
-    loop.await(copy(1, 100, 25 << 20));
+  void aStoreThatCopiesSideBySideGetsHundredsAtOnce() {
+    slow.eachCopyBytesPerMs = 80_000;
+    var other = copy(0, 2_000, 128 << 20);
+    loop.await(copy(1, 2_000, 128 << 20));
     loop.await(other);
 
-    assertThat(slow.mostInFlight).isEqualTo(32);
+    assertThat(slow.mostCopying).isEqualTo(512);
+    assertThat(loop.nowMs()).isLessThan(25_000);
+  }
+
+  @Test
+  void aStoreThatIsFullGetsFewAtOnce() {
+    slow.copiedBytesPerMs = 500_000;
+    var part = copy(0, 1_000, 25 << 20);
+    loop.advance(60_000);
+
+    assertThat(part).isCompleted();
+    assertThat(slow.mostCopying).isBetween(32, 64);
   }
 
   @Test
@@ -66,7 +79,7 @@ class CopierTest {
 
     loop.advance(40_000);
 
-    assertThat(part).isCompletedWithValue(List.of("0/0-1.parquet"));
+    assertThat(part).isCompletedWithValue(List.of(store.list("0/", "").join().getFirst().key()));
   }
 
   private void assertEachFileIsCopiedOnceAt(long bytesPerMs) {
@@ -88,7 +101,10 @@ class CopierTest {
             .withFileSizeInBytes(bytes)
             .withRecordCount(1)
             .build();
+    Report report = new Report("a", List.of(), Map.of(), null, null, null);
     return copier.copy(
-        Collections.nCopies(count, new Checked(file, false, 0, 0, etag)), part + "/");
+        Collections.nCopies(count, new Checked(file, false, 0, 0, etag)),
+        new KeptCopies(part + "/", report, PartitionSpec.unpartitioned(), List.of()),
+        new ReportProgress());
   }
 }

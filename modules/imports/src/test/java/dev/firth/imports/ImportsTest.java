@@ -191,7 +191,7 @@ class ImportsTest {
 
     List<String> copies = dataFiles().stream().filter(uri -> uri.contains("/_imported/")).toList();
     assertThat(copies).hasSize(2).allMatch(uri -> uri.contains(winner.attempt()));
-    put(copies.getFirst().replace("-0.parquet", "-1.parquet"));
+    put(copies.getFirst().replaceFirst("\\w{16}\\.parquet$", "0123456789abcdef.parquet"));
 
     work("night", 1, 0);
     a.ask("POST night/commit");
@@ -315,7 +315,7 @@ class ImportsTest {
     assertThat(b.ask("PUT night", creating(1)).path("state").asText()).isEqualTo("open");
   }
 
-  private static Map<String, Object> creating(int parts) {
+  static Map<String, Object> creating(int parts) {
     JsonNode schema = Json.read(SchemaParser.toJson(SCHEMA).getBytes(UTF_8), JsonNode.class);
     return new HashMap<>(Map.of("table", "fleet.history", "parts", parts, "schema", schema));
   }

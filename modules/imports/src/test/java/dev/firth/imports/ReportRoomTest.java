@@ -17,7 +17,6 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The manifest entries and the pages of a report have a bounded share of a node's heap. */
 class ReportRoomTest {
@@ -54,21 +53,6 @@ class ReportRoomTest {
     assertThat(loop.await(checked)).hasSize(100);
   }
 
-  /** Slow reads of pages stand for the minutes in which billions of values are decoded. */
-  @Test
-  @ExpectedToFail(
-      value = "A report is answered only when all its pages have been decoded",
-      withExceptions = AssertionError.class)
-  void aLargePartIsAnsweredBeforeAClientGivesUp() {
-    UnsteadyStore slow = new UnsteadyStore(loop, store);
-    slow.forwardReadMs = 150_000;
-
-    var checked = start(new Inspector(loop, new Storage(loop, slow), 600_000), 1, 1);
-    loop.advance(120_000);
-
-    assertThat(checked).isCompleted();
-  }
-
   private List<Inspector.Checked> inspect(int count) {
     return inspect(count, 1);
   }
@@ -85,12 +69,15 @@ class ReportRoomTest {
       for (int row = 0; row < rowsEach; row++) {
         rows.addCells(List.of("n"), List.of("" + row * row), 1);
       }
-      store.put("f" + i, rows.encode(UnpooledByteBufAllocator.DEFAULT).getFirst().bytes()).join();
-      files.add(store.root() + "f" + i);
+      store
+          .put(
+              "f" + i + ".parquet",
+              rows.encode(UnpooledByteBufAllocator.DEFAULT).getFirst().bytes())
+          .join();
+      files.add(store.root() + "f" + i + ".parquet");
     }
-    return by.inspect(
-        new Report("a", files, Map.of(), null, null, null),
-        spec,
-        CompletableFuture::completedFuture);
+    Report report = new Report("a", files, Map.of(), null, null, null);
+    KeptCopies kept = new KeptCopies("kept/", report, spec, List.of());
+    return by.inspect(report, spec, kept, new ReportProgress(), CompletableFuture::completedFuture);
   }
 }

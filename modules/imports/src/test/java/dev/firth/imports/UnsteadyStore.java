@@ -27,11 +27,20 @@ final class UnsteadyStore implements Store {
   long bytesRead;
   int mostInFlight;
 
-  /** How many reads have begun at a position, and not from the end. */
+  /** How many reads of files have begun at a position, and not from the end. */
   int forwardReads;
 
   /** How fast the store copies, one file after another. At 0, a copy's size does not matter. */
   long copiedBytesPerMs;
+
+  /** How fast the store makes each copy, with any number at once. */
+  long eachCopyBytesPerMs = Long.MAX_VALUE;
+
+  int copies;
+  int mostCopying;
+
+  /** While it is set, no request leaves, as if the node had died. */
+  boolean dead;
 
   /** How many of the next copies never reach the store. */
   int lostCopies;
@@ -44,6 +53,7 @@ final class UnsteadyStore implements Store {
   private final Loop loop;
   private final Store shared;
   private int inFlight;
+  private int copying;
   private long copyingUntilMs;
   private String heldPrefix = "";
   private CompletableFuture<Void> hold = Futures.done();
@@ -67,9 +77,10 @@ final class UnsteadyStore implements Store {
 
   @Override
   public CompletableFuture<Optional<Blob>> getRange(String key, long offset, int length) {
-    forwardReads += offset < 0 ? 0 : 1;
+    boolean pages = offset >= 0 && key.endsWith(".parquet");
+    forwardReads += pages ? 1 : 0;
     CompletableFuture<Void> wait =
-        offset >= 0 && forwardReadMs > 0 ? loop.sleep(forwardReadMs) : Futures.done();
+        pages && forwardReadMs > 0 ? loop.sleep(forwardReadMs) : Futures.done();
     return wait.thenCompose(_ -> read(key, () -> shared.getRange(key, offset, length)))
         .thenApply(this::counted);
   }
@@ -101,7 +112,12 @@ final class UnsteadyStore implements Store {
     }
     Supplier<CompletableFuture<Boolean>> copy =
         () -> slowly(() -> shared.copy(from, etag, size, to));
-    return released(to).thenCompose(_ -> copiedBytesPerMs == 0 ? copy.get() : inTurn(size, copy));
+    copies += dead ? 0 : 1;
+    mostCopying = Math.max(mostCopying, ++copying);
+    return released(to)
+        .thenCompose(_ -> loop.sleep(size / eachCopyBytesPerMs))
+        .thenCompose(_ -> copiedBytesPerMs == 0 ? copy.get() : inTurn(size, copy))
+        .whenComplete((_, _) -> copying--);
   }
 
   @Override
@@ -159,6 +175,9 @@ final class UnsteadyStore implements Store {
   }
 
   private <T> CompletableFuture<T> slowly(Supplier<CompletableFuture<T>> request) {
+    if (dead) {
+      return new CompletableFuture<>();
+    }
     requests++;
     mostInFlight = Math.max(mostInFlight, ++inFlight);
     long halfMs = loop.random().nextLong(25, 101);

@@ -8,13 +8,22 @@ import java.util.function.Supplier;
 public final class Gate {
   private record Waiter(long weight, CompletableFuture<Void> turn) {}
 
-  private final long limit;
   private final ArrayDeque<Waiter> waiting = new ArrayDeque<>();
+  private long limit;
   private long used;
   private boolean admitting;
 
   public Gate(long limit) {
     this.limit = limit;
+  }
+
+  public long limit() {
+    return limit;
+  }
+
+  public void setLimit(long limit) {
+    this.limit = limit;
+    admit();
   }
 
   /** Runs the work when there is room. Work heavier than the limit runs alone. */

@@ -82,7 +82,9 @@ public final class NodeServer implements AutoCloseable {
 
   /** Checks the store, listens, and returns once the node has joined its cluster. */
   public void start() throws IOException {
-    var probe = Futures.enter(loop, () -> StoreProbe.check(loop, environment.store()));
+    var probe =
+        Futures.enter(
+            loop, () -> StoreProbe.check(loop, environment.store(), environment.pulseStore()));
     Rehearsal.run(environment.allocator());
     probe.join();
     Node started = onLoop(() -> node = new Node(environment, settings.node()));

@@ -241,7 +241,7 @@ public final class Storage {
 
   /** See {@link Store#copy}. It is one try, since a second should go to another key. */
   public CompletableFuture<Boolean> copy(String from, String etag, long size, String to) {
-    int cost = Store.requestsToCopy(size);
+    int cost = CopyPlan.of(size).parts();
     return writes
         .take(priority(to), cost, false)
         .thenCompose(

@@ -55,21 +55,16 @@ public interface Store {
    */
   CompletableFuture<Void> delete(List<String> keys);
 
+  /**
+   * Makes conditional puts send their ETags without quotes, which Ceph's gateway needs. Answers
+   * false if that means nothing to this store.
+   */
+  default boolean unquoteEtags() {
+    return false;
+  }
+
   /** The URI that keys are relative to, such as {@code s3://bucket/prefix/}. */
   String root();
-
-  /** How many requests a copy of this size takes, of which all but two may run side by side. */
-  static int requestsToCopy(long size) {
-    return size <= WHOLE_COPY_BYTES ? 1 : 2 + (int) Math.ceilDiv(size, copyPartBytes(size));
-  }
-
-  /** S3 takes 10,000 parts at most. */
-  static long copyPartBytes(long size) {
-    return size <= WHOLE_COPY_BYTES ? size : Math.max(256L << 20, Math.ceilDiv(size, 10_000));
-  }
-
-  /** A larger object is copied in parts. */
-  long WHOLE_COPY_BYTES = 1L << 30;
 
   int PAGE = 1000;
 }

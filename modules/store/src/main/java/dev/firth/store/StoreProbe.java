@@ -25,6 +25,7 @@ public final class StoreProbe {
   private final Storage storage;
   private final String folder;
   private final String key;
+  private boolean everySwapLost;
 
   private StoreProbe(Loop loop, Store store) {
     storage = new Storage(loop, store);
@@ -32,9 +33,24 @@ public final class StoreProbe {
     key = folder + "object";
   }
 
-  /** Fails, naming what the store got wrong, if it is not safe to run on. Call it on the loop. */
-  public static CompletableFuture<Void> check(Loop loop, Store store) {
-    return new StoreProbe(loop, store).run();
+  /**
+   * Fails, naming what the store got wrong, if it is not safe to run on. If no swap wins, the whole
+   * test is repeated with {@link Store#unquoteEtags}. Call it on the loop.
+   *
+   * @param others further clients of the same store, which are set up in the same way
+   */
+  public static CompletableFuture<Void> check(Loop loop, Store store, Store... others) {
+    StoreProbe first = new StoreProbe(loop, store);
+    return first
+        .run()
+        .exceptionallyCompose(
+            error -> {
+              if (!first.everySwapLost || !store.unquoteEtags()) {
+                return CompletableFuture.failedFuture(error);
+              }
+              List.of(others).forEach(Store::unquoteEtags);
+              return new StoreProbe(loop, store).run();
+            });
   }
 
   private CompletableFuture<Void> run() {
@@ -61,6 +77,7 @@ public final class StoreProbe {
         .thenApply(
             outcomes -> {
               List<String> winners = outcomes.stream().flatMap(Optional::stream).toList();
+              everySwapLost = etag != null && winners.isEmpty();
               require(
                   winners.size() <= 1,
                   "%d racing puts with %s all won"

@@ -25,6 +25,8 @@ class StoreProbeTest {
     CHECKS_CREATES_BEFORE_THE_UPLOAD,
     CHECKS_SWAPS_BEFORE_THE_UPLOAD,
     REFUSES_SWAPS,
+    REFUSES_QUOTES,
+    REFUSES_QUOTES_AND_IGNORES_THE_REST,
     STORES_LOSERS,
     LISTS_LATE
   }
@@ -37,12 +39,24 @@ class StoreProbeTest {
     assertThat(loop.nowMs()).isEqualTo(4 * TRIP_MS);
   }
 
+  @Test
+  void aStoreThatRefusesQuotedEtagsGetsBareOnesFromEveryClient() {
+    FlawedStore other = new FlawedStore(Flaw.REFUSES_QUOTES);
+    loop.await(StoreProbe.check(loop, new FlawedStore(Flaw.REFUSES_QUOTES), other));
+    assertThat(other.bare).isTrue();
+
+    FlawedStore sound = new FlawedStore(Flaw.NONE);
+    loop.await(StoreProbe.check(loop, sound));
+    assertThat(sound.bare).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "IGNORES_IF_NONE_MATCH, If-None-Match",
     "IGNORES_IF_MATCH, If-Match",
     "CHECKS_CREATES_BEFORE_THE_UPLOAD, If-None-Match",
     "CHECKS_SWAPS_BEFORE_THE_UPLOAD, If-Match",
+    "REFUSES_QUOTES_AND_IGNORES_THE_REST, If-Match",
     "REFUSES_SWAPS, winner's bytes",
     "STORES_LOSERS, winner's bytes",
     "LISTS_LATE, list"
@@ -56,6 +70,7 @@ class StoreProbeTest {
   private final class FlawedStore implements Store {
     private final Store sound = new MemoryStore(loop::wallMs);
     private final Flaw flaw;
+    private boolean bare;
 
     FlawedStore(Flaw flaw) {
       this.flaw = flaw;
@@ -74,6 +89,8 @@ class StoreProbeTest {
                   case CHECKS_CREATES_BEFORE_THE_UPLOAD -> etag == null ? heldAtFirst : holds;
                   case CHECKS_SWAPS_BEFORE_THE_UPLOAD -> etag != null ? heldAtFirst : holds;
                   case REFUSES_SWAPS -> holds && etag == null;
+                  case REFUSES_QUOTES -> holds && (etag == null || bare);
+                  case REFUSES_QUOTES_AND_IGNORES_THE_REST -> etag == null ? holds : bare;
                   default -> holds;
                 };
             if (wins || flaw == Flaw.STORES_LOSERS) {
@@ -111,6 +128,12 @@ class StoreProbeTest {
     @Override
     public CompletableFuture<Void> delete(List<String> keys) {
       return trip(() -> sound.delete(keys));
+    }
+
+    @Override
+    public boolean unquoteEtags() {
+      bare = true;
+      return true;
     }
 
     @Override

@@ -29,12 +29,35 @@ public final class ObjectStores {
   private static final long FIRST_BACKOFF_MS = 50;
   private static final long MAX_BACKOFF_MS = 5_000;
 
-  private final Function<String, Store> connect;
-  private final Map<String, Store> buckets = new ConcurrentHashMap<>();
+  /** The stores of some buckets, and what to tell a user if one refuses a request for good. */
+  private record Buckets(Function<String, Store> connect, Map<String, Store> open, String advice) {
+    Store of(String uri) {
+      return open.computeIfAbsent(bucket(uri), connect);
+    }
+  }
 
-  /** The function is called once for each bucket, and gives a store whose root is that bucket. */
+  private final Buckets inputs;
+  private final Buckets outputs;
+
+  /** For inputs that lie in the cluster's store. */
   public ObjectStores(Function<String, Store> connect) {
-    this.connect = connect;
+    this(connect, connect);
+  }
+
+  /**
+   * Each function is called once for a bucket, and gives a store whose root is that bucket.
+   *
+   * @param inputs for what is read
+   * @param outputs for what is written
+   */
+  public ObjectStores(Function<String, Store> inputs, Function<String, Store> outputs) {
+    this.inputs =
+        new Buckets(
+            inputs,
+            new ConcurrentHashMap<>(),
+            " (for inputs in another region or store, give --input-region, --input-endpoint or"
+                + " --input-profile)");
+    this.outputs = new Buckets(outputs, new ConcurrentHashMap<>(), "");
   }
 
   /**
@@ -43,6 +66,7 @@ public final class ObjectStores {
    */
   public void put(String uri, ByteBuf body) throws IOException {
     call(
+        outputs,
         uri,
         (store, key) ->
             store
@@ -56,7 +80,7 @@ public final class ObjectStores {
   }
 
   byte[] read(String uri, long offset, int length) throws IOException {
-    Optional<Blob> found = call(uri, (store, key) -> store.getRange(key, offset, length));
+    Optional<Blob> found = call(inputs, uri, (store, key) -> store.getRange(key, offset, length));
     return found.orElseThrow(() -> new NoSuchFileException(uri)).bytes();
   }
 
@@ -91,16 +115,17 @@ public final class ObjectStores {
   }
 
   private List<InputFile> page(String prefix, String after) throws IOException {
-    List<Listed> page = call(prefix, (store, key) -> store.list(key, after));
+    List<Listed> page = call(inputs, prefix, (store, key) -> store.list(key, after));
     String root = SCHEME + bucket(prefix) + "/";
     return page.stream()
         .map(o -> new InputFile(root + o.key(), o.size(), o.modifiedMs(), o.etag()))
         .toList();
   }
 
-  private <T> T call(String uri, BiFunction<Store, String, CompletableFuture<T>> request)
+  private <T> T call(
+      Buckets buckets, String uri, BiFunction<Store, String, CompletableFuture<T>> request)
       throws IOException {
-    Store store = buckets.computeIfAbsent(bucket(uri), connect);
+    Store store = buckets.of(uri);
     try {
       for (int tried = 1; ; tried++) {
         try {
@@ -108,7 +133,13 @@ public final class ObjectStores {
         } catch (ExecutionException e) {
           Throwable cause = Futures.cause(e);
           if (tried == TRIES || !(cause instanceof StoreException failure && failure.retry())) {
-            throw new IOException("The store failed on " + uri + ": " + cause.getMessage(), e);
+            throw new IOException(
+                "The store failed on "
+                    + uri
+                    + ": "
+                    + cause.getMessage()
+                    + (tried == TRIES ? "" : buckets.advice()),
+                e);
           }
         }
         long ceilingMs = Math.min(MAX_BACKOFF_MS, FIRST_BACKOFF_MS << tried);

@@ -25,10 +25,19 @@ public final class S3Caller {
       Connections connections,
       String region,
       AwsCredentialsProvider credentials) {
+    this(group, connections, new Signer(region), new Credentials(credentials));
+  }
+
+  private S3Caller(
+      EventLoopGroup group, Connections connections, Signer signer, Credentials credentials) {
     this.group = group;
     this.connections = connections;
-    this.signer = new Signer(region);
-    this.credentials = new Credentials(credentials);
+    this.signer = signer;
+    this.credentials = credentials;
+  }
+
+  S3Caller over(Connections others) {
+    return new S3Caller(group, others, signer, credentials);
   }
 
   /** See {@link Connections#shareAmong}. */

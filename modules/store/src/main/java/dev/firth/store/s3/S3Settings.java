@@ -11,7 +11,16 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
  * @param endpoint the store's URL, or null for Amazon S3
  */
 public record S3Settings(
-    URI location, @Nullable URI endpoint, String region, AwsCredentialsProvider credentials) {
+    URI location,
+    @Nullable URI endpoint,
+    String region,
+    AwsCredentialsProvider credentials,
+    Encryption encryption) {
+  public S3Settings(
+      URI location, @Nullable URI endpoint, String region, AwsCredentialsProvider credentials) {
+    this(location, endpoint, region, credentials, Encryption.NONE);
+  }
+
   public S3Settings {
     if (!"s3".equals(location.getScheme()) || location.getAuthority() == null) {
       throw new IllegalArgumentException("The store must be s3://BUCKET/PREFIX, not " + location);

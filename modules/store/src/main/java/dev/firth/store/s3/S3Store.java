@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.firth.runtime.Futures;
 import dev.firth.store.Blob;
+import dev.firth.store.CopyPlan;
 import dev.firth.store.Listed;
 import dev.firth.store.PutResult;
 import dev.firth.store.Store;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.utils.Md5Utils;
 
-/** A store that speaks the S3 protocol. It never repeats a request. */
+/** A store that speaks the S3 protocol. It repeats no request but for the parts of a copy. */
 public final class S3Store implements Store, AutoCloseable {
   private static final int THREADS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
@@ -42,8 +43,15 @@ public final class S3Store implements Store, AutoCloseable {
   private final String bucket;
   private final String bucketPath;
   private final String prefix;
+  private final Encryption encryption;
   private final Connections connections;
   private final Router router;
+
+  /** Copies hold their connections for seconds, and must leave the log its own. */
+  private final Connections copyConnections;
+
+  private final Router copyRouter;
+  private volatile boolean bareEtags;
   private @Nullable EventLoopGroup ownGroup;
 
   public S3Store(S3Settings settings) {
@@ -54,13 +62,14 @@ public final class S3Store implements Store, AutoCloseable {
   public S3Store(S3Settings settings, EventLoopGroup group) {
     prefix = settings.prefix();
     root = "s3://" + settings.bucket() + "/" + prefix;
+    encryption = settings.encryption();
     bucket = settings.bucket();
     bucketPath = settings.bucketPath();
     connections = new Connections(group);
-    router =
-        new Router(
-            settings.origin(),
-            new S3Caller(group, connections, settings.region(), settings.credentials()));
+    copyConnections = new Connections(group);
+    S3Caller caller = new S3Caller(group, connections, settings.region(), settings.credentials());
+    router = new Router(settings.origin(), caller);
+    copyRouter = new Router(settings.origin(), caller.over(copyConnections));
   }
 
   private S3Store(EventLoopGroup ownGroup, S3Settings settings) {
@@ -102,8 +111,11 @@ public final class S3Store implements Store, AutoCloseable {
   @Override
   public CompletableFuture<PutResult> putIf(String key, @Nullable String etag, ByteBuf body) {
     S3Request request = request(SdkHttpMethod.PUT, key);
-    request =
-        etag == null ? request.header("If-None-Match", "*") : request.header("If-Match", etag);
+    if (etag == null) {
+      request.header("If-None-Match", "*");
+    } else {
+      request.header("If-Match", bareEtags ? etag.replace("\"", "") : etag);
+    }
     return upload(key, request, body)
         .thenApply(reply -> Outcomes.conditionalPut(reply, etag != null))
         .exceptionallyCompose(
@@ -115,14 +127,15 @@ public final class S3Store implements Store, AutoCloseable {
 
   @Override
   public CompletableFuture<Boolean> copy(String from, String etag, long size, String to) {
-    return copy(from, etag, size, to, Store.copyPartBytes(size));
+    return copy(from, etag, size, to, CopyPlan.of(size).partBytes());
   }
 
   /** As {@link #copy(String, String, long, String)}, in parts of up to this size. */
   public CompletableFuture<Boolean> copy(
       String from, String etag, long size, String to, long partBytes) {
-    return new Copy(router, bucketPath, bucket + "/" + prefix + from, etag, prefix + to)
-        .run(size, partBytes);
+    return new Copy(
+            copyRouter, encryption, bucketPath, bucket + "/" + prefix + from, etag, prefix + to)
+        .run(new CopyPlan(size, partBytes));
   }
 
   @Override
@@ -159,6 +172,12 @@ public final class S3Store implements Store, AutoCloseable {
   }
 
   @Override
+  public boolean unquoteEtags() {
+    bareEtags = true;
+    return true;
+  }
+
+  @Override
   public String root() {
     return root;
   }
@@ -166,6 +185,7 @@ public final class S3Store implements Store, AutoCloseable {
   @Override
   public void close() {
     connections.close();
+    copyConnections.close();
     if (ownGroup != null) {
       ownGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     }
@@ -222,7 +242,7 @@ public final class S3Store implements Store, AutoCloseable {
 
   private CompletableFuture<Reply> upload(String key, S3Request request, ByteBuf body) {
     body.retain();
-    request.body(body);
+    encryption.askedOn(request).body(body);
     return router
         .padded(prefix + key, () -> request(SdkHttpMethod.HEAD, key))
         .thenCompose(padded -> send(key, request.padded(padded)))

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpServer;
 import dev.firth.store.Listed;
 import dev.firth.store.PutResult;
+import dev.firth.store.StoreException;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -35,6 +37,7 @@ class S3StoreTest {
 
   private final Queue<Canned> script = new ConcurrentLinkedQueue<>();
   private final List<String> queries = new CopyOnWriteArrayList<>();
+  private final List<Headers> headers = new CopyOnWriteArrayList<>();
   private final AtomicBoolean credentialsFail = new AtomicBoolean();
   private final List<String> bodies = new CopyOnWriteArrayList<>();
   private final Map<String, List<String>> identity = new ConcurrentHashMap<>();
@@ -55,6 +58,7 @@ class S3StoreTest {
               return;
             }
             bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            headers.add(exchange.getRequestHeaders());
             queries.add(exchange.getRequestURI().getQuery());
             Canned next = script.remove();
             exchange.getResponseHeaders().set("ETag", "\"e\"");
@@ -180,6 +184,69 @@ class S3StoreTest {
       script.add(new Canned(200, "found"));
       assertThat(fresh.get("key").join()).isPresent();
     }
+  }
+
+  @Test
+  void aDeleteThatIsThrottledInPartNamesTheKeysThatAreLeft() {
+    script.add(
+        new Canned(
+            200,
+            "<DeleteResult><Error><Key>p/b</Key><Code>SlowDown</Code></Error></DeleteResult>"));
+
+    assertThatThrownBy(store.delete(List.of("a", "b", "c"))::join)
+        .cause()
+        .isInstanceOfSatisfying(
+            StoreException.class,
+            e ->
+                assertThat(e)
+                    .matches(StoreException::throttled)
+                    .returns(List.of("b"), StoreException::keysLeft));
+  }
+
+  @Test
+  void sendsBareEtagsOnceItIsToldTo() {
+    script.addAll(List.of(new Canned(200, ""), new Canned(200, "")));
+
+    store.putIf("key", "\"e\"", Unpooled.EMPTY_BUFFER).join();
+    store.unquoteEtags();
+    store.putIf("key", "\"e\"", Unpooled.EMPTY_BUFFER).join();
+
+    assertThat(headers).map(sent -> sent.getFirst("If-Match")).containsExactly("\"e\"", "e");
+  }
+
+  @Test
+  void asksForEncryptionWhereAnObjectIsCreatedAndRepeatsAPartThatFails() {
+    Canned part = new Canned(200, "<CopyPartResult><ETag>e</ETag></CopyPartResult>");
+    script.addAll(
+        List.of(
+            new Canned(200, ""),
+            new Canned(200, "<CopyObjectResult/>"),
+            new Canned(
+                200,
+                "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>"),
+            new Canned(503, "<Error><Code>SlowDown</Code></Error>"),
+            part,
+            part,
+            new Canned(200, "<CompleteMultipartUploadResult/>"),
+            new Canned(200, "")));
+    S3Settings plain =
+        settings("s3://lake", URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
+    Encryption kms = Encryption.ofProperties(new Encryption("aws:kms", "alias/k").properties());
+
+    try (S3Store encrypting =
+        new S3Store(
+            new S3Settings(plain.location(), plain.endpoint(), "r", plain.credentials(), kms))) {
+      encrypting.putIf("key", null, Unpooled.EMPTY_BUFFER).join();
+      assertThat(encrypting.copy("key", "e", 10, "whole", 10).join()).isTrue();
+      assertThat(encrypting.copy("key", "e", 10, "parts", 5).join()).isTrue();
+      encrypting.get("key").join();
+    }
+
+    String name = "x-amz-server-side-encryption";
+    assertThat(headers.subList(0, 3))
+        .allMatch(sent -> "aws:kms".equals(sent.getFirst(name)))
+        .allMatch(sent -> "alias/k".equals(sent.getFirst(name + "-aws-kms-key-id")));
+    assertThat(headers.subList(3, 8)).noneMatch(sent -> sent.containsKey(name));
   }
 
   @Test
