@@ -133,6 +133,19 @@ public final class Faults {
         });
   }
 
+  /** Each of these requests sets out late, by a time between the two. */
+  public void delay(Predicate<Request> which, long leastMs, long mostMs, long ms) {
+    intercept(
+        ms,
+        exchange -> {
+          boolean struck = which.test(exchange.request());
+          if (struck) {
+            world.after(world.between(leastMs, mostMs), exchange::deliver);
+          }
+          return struck;
+        });
+  }
+
   /** A share of all requests is refused, loses its reply, is slow, or lands after its failure. */
   public void noise(double share, long slowestMs, long ms) {
     intercept(

@@ -114,6 +114,11 @@ final class Trial {
     rig.faults().hold(request -> keys.test(request.key()), ms);
   }
 
+  void slowStore(Predicate<String> keys, long leastMs, long mostMs, long ms) {
+    say("a part of the store is slow for " + ms + " ms");
+    rig.faults().delay(request -> keys.test(request.key()), leastMs, mostMs, ms);
+  }
+
   void throttleStore(int writesPerS) {
     say("the store takes " + writesPerS + " writes a second");
     datacenter.store().limitWrites(writesPerS);
