@@ -49,10 +49,16 @@ def streaming(cluster: DevCluster, table: str) -> Iterator[list[int]]:
         done.result()
 
 
-def commit_slowly(cluster: DevCluster, table: str, change: Callable[[Table], object]) -> None:
-    """Loses to a stream commit first, and then takes longer than a flush tick over its retry."""
+def stale_table(cluster: DevCluster, table: str) -> Table:
+    """The table as it was before the last flush."""
     stale = cluster.catalog().load_table(table)
     cluster.read(table, stale.scan().count() + 1)
+    return stale
+
+
+def commit_slowly(cluster: DevCluster, table: str, change: Callable[[Table], object]) -> None:
+    """Loses to a stream commit first, and then takes longer than a flush tick over its retry."""
+    stale = stale_table(cluster, table)
     with pytest.raises(CommitFailedException):
         change(stale)
     fresh = cluster.catalog().load_table(table)
@@ -70,10 +76,27 @@ def test_pyiceberg_appends_and_deletes_while_rows_stream(cluster: DevCluster, ta
 
     with streaming(cluster, table) as written:
         commit_slowly(cluster, table, lambda t: t.append(extra))
-        commit_slowly(cluster, table, lambda t: t.delete("n = -2"))
-        commit_slowly(cluster, table, lambda t: t.delete("n = 0"))
+        stale_table(cluster, table).delete("n = -2", snapshot_properties={"ticket": "17"})
+        # One file goes whole and another is rewritten, in two snapshots; then a third adds rows.
+        stale_table(cluster, table).overwrite(extra.slice(1), overwrite_filter="n <= 0")
 
-    assert numbers(cluster, table, len(written)) == [-1, *written[1:]]
+    assert numbers(cluster, table, len(written)) == [-2, *written[1:]]
+    summaries = [each.summary for each in cluster.catalog().load_table(table).snapshots()]
+    assert [each["deleted-records"] for each in summaries if each and each["ticket"]] == ["2"]
+
+
+def test_pyiceberg_does_not_delete_past_another_engines_commit(
+    cluster: DevCluster, table: str
+) -> None:
+    cluster.catalog().create_table(table, SCHEMA, properties=STREAMING)
+
+    with streaming(cluster, table) as written:
+        first, second = stale_table(cluster, table), stale_table(cluster, table)
+        second.delete("n = 0")
+        with pytest.raises(CommitFailedException):
+            first.delete("n = 0")
+
+    assert numbers(cluster, table, len(written) - 1) == written[1:]
 
 
 def test_pyiceberg_polls_without_metadata_files(cluster: DevCluster, table: str) -> None:

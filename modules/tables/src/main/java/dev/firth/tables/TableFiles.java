@@ -67,13 +67,15 @@ public interface TableFiles {
    *
    * @param committed each bucket's committed offset; empty if the table takes no streams
    * @param manifests those that list data files
+   * @param held whether rewrites wait for an engine's statement
    */
   record Version(
       Definition table,
       long sequence,
       List<Long> committed,
       List<Manifest> manifests,
-      long lastDeleteSequence) {}
+      long lastDeleteSequence,
+      boolean held) {}
 
   /**
    * A data file in a version.

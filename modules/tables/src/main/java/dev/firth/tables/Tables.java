@@ -70,7 +70,8 @@ public final class Tables {
     commits = new Commits(context, peers);
     thinner = new Thinner(context, commits);
     BoundsMender mender = new BoundsMender(context, commits);
-    catalog = new RestCatalog(context, commits, thinner, mender, readerConfig, answerBytes);
+    catalog =
+        new RestCatalog(context, commits, thinner, mender, readerConfig, answerBytes, graceMs);
     pauses = new CompactionPauses(peers, owners);
     files = new Rewrites(context, commits);
     streams = new Streams(context, commits, pauses, new RowSearch(loop, storage, files));

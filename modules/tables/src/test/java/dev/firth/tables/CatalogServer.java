@@ -43,6 +43,8 @@ final class CatalogServer implements AutoCloseable {
     RESTCatalog catalog = new RESTCatalog();
     Map<String, String> all = new HashMap<>(properties);
     all.put("uri", "http://127.0.0.1:" + server.getAddress().getPort());
+    // Reports come from another thread, which the simulated loop cannot take.
+    all.put("rest-metrics-reporting-enabled", "false");
     all.put("io-impl", StoreFiles.class.getName());
     StoreFiles.served = cluster.store;
     catalog.initialize(name, all);

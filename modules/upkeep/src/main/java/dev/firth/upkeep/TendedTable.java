@@ -96,11 +96,12 @@ final class TendedTable {
   }
 
   private CompletableFuture<Long> compact(Version version, UpkeepRules rules) {
-    if (rules.compacts() && !leftovers.full()) {
+    if (!version.held() && rules.compacts() && !leftovers.full()) {
       return compaction.step(version, changedMs, rules).thenApply(this::untilArrivalOf);
     }
     throttle.surveyed(0);
-    return completedFuture(context.pace().idleVisitMs());
+    Pace pace = context.pace();
+    return completedFuture(version.held() ? pace.glanceMs() : pace.idleVisitMs());
   }
 
   private CompletableFuture<Long> mergeManifests(Version version) {
@@ -113,7 +114,11 @@ final class TendedTable {
   /** Answers whether there is more to look at. */
   private CompletableFuture<Boolean> sweep(Version version, UpkeepRules rules, boolean streams) {
     return Futures.both(
-        rules.maxAge().map(age -> retention.pass(version, age)).orElse(completedFuture(false)),
+        rules
+            .maxAge()
+            .filter(_ -> !version.held())
+            .map(age -> retention.pass(version, age))
+            .orElse(completedFuture(false)),
         streams ? new Orphans(context, version.table(), standingOf).pass() : completedFuture(false),
         (moreOld, moreOrphans) -> completedFuture(moreOld || moreOrphans));
   }

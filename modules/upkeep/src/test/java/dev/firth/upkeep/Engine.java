@@ -3,6 +3,7 @@ package dev.firth.upkeep;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.runtime.Json;
@@ -51,6 +52,12 @@ final class Engine implements TableOperations {
           optional(2, "n", Types.IntegerType.get()),
           optional(3, "ts", Types.TimestampType.withZone()),
           optional(4, "note", Types.StringType.get()));
+
+  /** Sent with each call. They tell the catalog which engine this is. */
+  Map<String, String> headers = Map.of();
+
+  /** Runs once, when a commit has been built and is about to be sent. */
+  Runnable beforeCommit = () -> {};
 
   private final OneNode node;
   private TableMetadata current;
@@ -122,6 +129,14 @@ final class Engine implements TableOperations {
     }
   }
 
+  /** Sends the part of Iceberg's scan report that the catalog reads. */
+  void reportScanOf(int fieldId, Access access) {
+    byte[] body = Json.write(Map.of("projected-field-ids", List.of(1, fieldId)));
+    List<String> path = List.of((TABLES + "/events/metrics").split("/"));
+    ApiRequest request = new ApiRequest("POST", path, Map.of(), headers, body, access);
+    assertThat(node.loop.await(node.tables.catalog().handle(request)).status()).isEqualTo(204);
+  }
+
   @Override
   public TableMetadata current() {
     return current;
@@ -141,6 +156,9 @@ final class Engine implements TableOperations {
     var request =
         new UpdateTableRequest(
             UpdateRequirements.forUpdateTable(base, next.changes()), next.changes());
+    Runnable once = beforeCommit;
+    beforeCommit = () -> {};
+    once.run();
     call("POST", TABLES + "/events", UpdateTableRequestParser.toJson(request).getBytes(UTF_8));
     refresh();
   }
@@ -173,7 +191,7 @@ final class Engine implements TableOperations {
 
   private JsonNode call(String method, String path, byte[] body) {
     ApiRequest request =
-        new ApiRequest(method, List.of(path.split("/")), Map.of(), Map.of(), body, Access.OPEN);
+        new ApiRequest(method, List.of(path.split("/")), Map.of(), headers, body, Access.OPEN);
     ApiResponse response = node.loop.await(node.tables.catalog().handle(request));
     if (response.status() != 200) {
       throw new IllegalStateException(new String(response.body(), UTF_8));

@@ -8,6 +8,7 @@ import dev.firth.tables.commit.BoundsMender;
 import dev.firth.tables.commit.Change;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
+import dev.firth.tables.commit.Rebase;
 import dev.firth.tables.commit.Splice;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Progress;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,7 @@ final class EngineCommit {
   private final Commits commits;
   private final Thinner thinner;
   private final BoundsMender mender;
+  private final Statements statements;
   private final TableName name;
   private final Request request;
   private int expiryTries;
@@ -62,20 +65,24 @@ final class EngineCommit {
    * What the engine sent.
    *
    * @param id makes a repeat of it change nothing
+   * @param rebases whether the engine needs a {@link Rebase} when its commit is stale
    */
-  record Request(OutsideCommit commit, String json, @Nullable UUID id, Sender sender) {}
+  record Request(
+      OutsideCommit commit, String json, @Nullable UUID id, Sender sender, boolean rebases) {}
 
   EngineCommit(
       Context context,
       Commits commits,
       Thinner thinner,
       BoundsMender mender,
+      Statements statements,
       TableName name,
       Request request) {
     this.context = context;
     this.commits = commits;
     this.thinner = thinner;
     this.mender = mender;
+    this.statements = statements;
     this.name = name;
     this.request = request;
   }
@@ -193,12 +200,38 @@ final class EngineCommit {
             && context.loop().nowMs() - prepared.readyMs() < Timeouts.HANDOFF_MS;
     if (!overtaken) {
       prepared = null;
-      fileChecks.clear();
       if (!request.commit().removesSnapshots() || ++expiryTries >= EXPIRY_TRIES) {
-        return failedFuture(conflict);
+        return maybeRebase(tried, conflict);
       }
+      fileChecks.clear();
     }
     return read().exceptionallyCompose(_ -> failedFuture(conflict)).thenCompose(this::attempt);
+  }
+
+  /** A commit that lost to compaction has that held, so that the engine's next try gets in. */
+  private CompletableFuture<Head> maybeRebase(Head.Table tried, Throwable conflict) {
+    if (!request.rebases() || !request.commit().onlyChangesRowsOfMain(tried.uuid().toString())) {
+      return failedFuture(conflict);
+    }
+    List<Snapshot> snapshots = request.commit().addedSnapshots();
+    Rebase rebase = new Rebase(context, commits, name, snapshots, request.sender()::mayHaveGivenUp);
+    return checkFiles(tried.uuid())
+        .thenCompose(_ -> rebase.run(tried))
+        .thenCompose(
+            result ->
+                switch (result) {
+                  case Rebase.Result.Made(Head head) -> completedFuture(head);
+                  case Rebase.Result.Refused _ -> failedFuture(conflict);
+                  case Rebase.Result.Compacted _ ->
+                      statements
+                          .hold(name)
+                          .handle(
+                              (_, _) -> {
+                                throw new FirthException(
+                                    ErrorCode.CONFLICT,
+                                    "Compaction has replaced a file that this commit removes, and now waits. Load the table and try again");
+                              });
+                });
   }
 
   /** A write that follows the answer must not be taken by an owner that has the old definition. */

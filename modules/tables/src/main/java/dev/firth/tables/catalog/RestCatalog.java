@@ -46,15 +46,19 @@ public final class RestCatalog implements ApiHandler {
       Thinner thinner,
       BoundsMender mender,
       Map<String, String> readerConfig,
-      long memoryBytes) {
+      long memoryBytes,
+      long graceMs) {
     this.readerConfig = readerConfig;
     loads = new Loads(context, commits, thinner, mender, readerConfig, memoryBytes);
     Namespaces stored = new Namespaces(context);
     NamespaceCalls namespaces = new NamespaceCalls(stored, context.root());
-    TableCalls tables = new TableCalls(context, commits, thinner, mender, stored, loads);
+    Statements statements = new Statements(context, commits, graceMs);
+    TableCalls tables =
+        new TableCalls(context, commits, thinner, mender, stored, loads, statements);
     calls.put(Endpoint.V1_LOAD_TABLE, r -> tables.load(table(r), r));
     calls.put(Endpoint.V1_TABLE_EXISTS, r -> tables.exists(table(r), r));
     calls.put(Endpoint.V1_UPDATE_TABLE, r -> tables.commit(table(r), r));
+    calls.put(Endpoint.V1_REPORT_METRICS, r -> statements.report(table(r), r));
     calls.put(Endpoint.V1_DELETE_TABLE, r -> tables.drop(table(r), r));
     calls.put(Endpoint.V1_LIST_TABLES, r -> tables.list(visibleNamespace(r), r));
     calls.put(Endpoint.V1_CREATE_TABLE, r -> tables.create(namespace(r), r));

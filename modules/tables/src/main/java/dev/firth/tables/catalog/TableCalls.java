@@ -37,6 +37,7 @@ final class TableCalls {
   private final BoundsMender mender;
   private final Namespaces namespaces;
   private final Loads loads;
+  private final Statements statements;
   private final Lifecycle lifecycle;
 
   TableCalls(
@@ -45,7 +46,9 @@ final class TableCalls {
       Thinner thinner,
       BoundsMender mender,
       Namespaces namespaces,
-      Loads loads) {
+      Loads loads,
+      Statements statements) {
+    this.statements = statements;
     this.context = context;
     this.commits = commits;
     this.thinner = thinner;
@@ -77,7 +80,14 @@ final class TableCalls {
       return uuid(name, request);
     }
     request.access().require(Access.Scope.READ, name);
-    return loads.load(name, request);
+    return loads
+        .load(name, request)
+        .thenCompose(
+            first ->
+                statements
+                    .holdAfterLoad(name, request)
+                    .thenCompose(
+                        held -> held ? loads.load(name, request) : completedFuture(first)));
   }
 
   /** What a drop should name. It needs only the head, so a damaged table answers too. */
@@ -149,6 +159,10 @@ final class TableCalls {
     Sender sender = sender(request);
     String commitId = request.query().get("commitId");
     UUID id = commitId == null ? null : TableRules.judge(() -> UUID.fromString(commitId));
+    // Iceberg's Java library retries cheaply by itself, with checks of its own that must not be
+    // lost.
+    boolean rebases =
+        id == null && request.headers().getOrDefault("user-agent", "").startsWith("PyIceberg");
     return context
         .loop()
         .compute(() -> new OutsideCommit(json))
@@ -161,8 +175,9 @@ final class TableCalls {
                             commits,
                             thinner,
                             mender,
+                            statements,
                             name,
-                            new EngineCommit.Request(commit, json, id, sender))
+                            new EngineCommit.Request(commit, json, id, sender, rebases))
                         .run()
                         .thenCompose(head -> respond(name, head)));
   }

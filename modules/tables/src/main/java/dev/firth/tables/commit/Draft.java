@@ -95,6 +95,9 @@ final class Draft {
           case Change.Outside outside -> once(outside.once(), () -> commitOutside(outside));
           case Change.Rewrite rewrite ->
               once(rewrite.once(), () -> require(rewrite.table()).rewrite(rewrite));
+          case Change.Rebased rebased ->
+              once(rebased.once(), () -> require(rebased.table()).commitRebased(rebased));
+          case Change.Hold hold -> listed(hold.table()).map(t -> t.hold(hold)).orElse(false);
           case Change.Mend mend -> find(mend.table()).map(t -> t.mend(mend)).orElse(false);
           case Change.Fence fence -> fence(fence.table());
           case Change.Doubled doubled ->

@@ -42,6 +42,11 @@ public final class Rewrites implements TableFiles {
   /** A rewrite starts again when a merge takes one of its manifests first. */
   private static final int ATTEMPTS = 8;
 
+  /** A rewrite that is ready waits so long for an engine, and is then thrown away. */
+  private static final long MOST_HELD_MS = 120_000;
+
+  private static final long HELD_POLL_MS = 2_000;
+
   private final Context context;
   private final Heads heads;
   private final Commits commits;
@@ -190,7 +195,8 @@ public final class Rewrites implements TableFiles {
                     contents.checkpoint().append(table.history().tail()).sequence(),
                     table.progress().offsets(),
                     contents.manifests().stream().filter(m -> !m.deletes()).toList(),
-                    Manifest.lastDeleteSequence(contents.manifests())));
+                    Manifest.lastDeleteSequence(contents.manifests()),
+                    table.hold().leftMs(context.loop().wallMs()) > 0));
   }
 
   private static <A, T> T collect(
@@ -221,6 +227,8 @@ public final class Rewrites implements TableFiles {
 
     /** The sequence number of the oldest file whose rows were copied. */
     private final long oldestCopied;
+
+    private final long startMs = context.loop().nowMs();
 
     Rewrite(
         TableRef table,
@@ -256,6 +264,11 @@ public final class Rewrites implements TableFiles {
                 Head.Table found = head.visible(table.uuid()).orElse(null);
                 if (found == null) {
                   return completedFuture(false);
+                }
+                if (found.hold().leftMs(context.loop().wallMs()) > 0) {
+                  return context.loop().nowMs() - startMs > MOST_HELD_MS
+                      ? completedFuture(false)
+                      : context.loop().sleep(HELD_POLL_MS).thenCompose(_ -> attempt(left));
                 }
                 return context
                     .owners()

@@ -15,6 +15,7 @@ import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.Released;
+import dev.firth.tables.head.RewriteHold;
 import dev.firth.tables.head.Snap;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
@@ -39,6 +40,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
@@ -67,6 +69,7 @@ final class TableDraft {
   private boolean byName;
   private @Nullable Long soundFrom;
   private Imported imported = Imported.NONE;
+  private RewriteHold hold = RewriteHold.NONE;
   private boolean mustCheckpoint;
 
   /** No snapshot can follow in the same batch, as the table must be mended first. */
@@ -98,6 +101,7 @@ final class TableDraft {
     reserved = table.reserved();
     byName = table.byName();
     soundFrom = table.soundFrom();
+    hold = table.hold();
     imported = table.imported();
   }
 
@@ -233,6 +237,7 @@ final class TableDraft {
     List<Manifest> current = requireNonNull(manifests);
     Replacement replacement = rewrite.manifests();
     if (!replacement.appliesTo(current, uploads.counter())
+        || (rewrite.removedBytes() > 0 && hold.leftMs(nowMs) > 0)
         || Manifest.lastDeleteSequence(current) >= rewrite.oldestCopied()
         || (rewrite.agedOutBy() != null && !rewrite.agedOutBy().holdsIn(definition))) {
       throw new FirthException(ErrorCode.CONFLICT, "The table changed during the rewrite");
@@ -246,6 +251,32 @@ final class TableDraft {
             replacement.removed(),
             rewrite.addedBytes(),
             rewrite.removedBytes()));
+  }
+
+  /** Tells whether the hold has changed. */
+  boolean hold(Change.Hold asked) {
+    RewriteHold before = hold;
+    hold =
+        asked.brief() ? hold.withBrief(nowMs, asked.ms()) : hold.withStatement(nowMs, asked.ms());
+    return !hold.equals(before);
+  }
+
+  void commitRebased(Change.Rebased commit) {
+    Replacement replacement = commit.manifests();
+    if (commit.definition() != definitionCounter
+        || !replacement.appliesTo(requireNonNull(manifests), uploads.counter())) {
+      throw new FirthException(ErrorCode.CONFLICT, "The table changed during the commit");
+    }
+    addSnapshot(
+        new Summary(
+            commit.addedBytes() == 0 ? DataOperations.DELETE : DataOperations.OVERWRITE,
+            replacement.added(),
+            replacement.removed(),
+            commit.addedBytes(),
+            commit.removedBytes()),
+        commit.properties());
+    definitionCounter = uploads.counter();
+    hold = hold.ended();
   }
 
   /** Tells whether that was still to be done. */
@@ -343,6 +374,7 @@ final class TableDraft {
     if (old.mayReturn()) {
       mendAgain();
     }
+    hold = commit.changesRows() ? hold.ended() : hold;
     manifests = null;
     replaceMetadata(before, after);
   }
@@ -410,6 +442,7 @@ final class TableDraft {
         progress,
         history,
         imported,
+        hold,
         committer);
   }
 
@@ -485,9 +518,15 @@ final class TableDraft {
   }
 
   private void addSnapshot(Summary change) {
+    addSnapshot(change, Map.of());
+  }
+
+  private void addSnapshot(Summary change, Map<String, String> properties) {
+    Map<String, String> more = new TreeMap<>(properties);
+    more.putAll(progress.summary());
     Optional<Snap> parent = tail.isEmpty() ? checkpoint.current() : Optional.of(tail.getLast());
     SnapshotWriter.Written written =
-        nextWriter().write(parent, requireNonNull(manifests), change, progress.summary());
+        nextWriter().write(parent, requireNonNull(manifests), change, more);
     tail.add(written.snap());
     manifests = written.manifests();
   }

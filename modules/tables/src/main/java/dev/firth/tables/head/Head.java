@@ -60,6 +60,7 @@ public record Head(
    * @param definition the counter of the last head that may have changed schemas or properties, or
    *     brought in entries of an earlier release
    * @param imported what imports have done to it
+   * @param hold keeps compaction and retention waiting for an engine
    * @param committer the node that swaps this head; null until the table's first change
    */
   public record Table(
@@ -71,8 +72,10 @@ public record Head(
       Progress progress,
       History history,
       Imported imported,
+      RewriteHold hold,
       @Nullable Peer committer) {
     public Table {
+      hold = Objects.requireNonNullElse(hold, RewriteHold.NONE);
       imported = Objects.requireNonNullElse(imported, Imported.NONE);
     }
 
@@ -86,6 +89,7 @@ public record Head(
           progress,
           newHistory,
           imported,
+          hold,
           newCommitter);
     }
   }

@@ -16,11 +16,14 @@ import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.exceptions.CommitFailedException;
@@ -80,6 +83,47 @@ public final class OutsideCommit {
         .filter(MetadataUpdate.AddSnapshot.class::isInstance)
         .map(update -> ((MetadataUpdate.AddSnapshot) update).snapshot())
         .toList();
+  }
+
+  /** Whether it does more than add files: it may be a statement's, or an engine's compaction. */
+  public boolean changesRows() {
+    return addedSnapshots().stream()
+        .anyMatch(snapshot -> !DataOperations.APPEND.equals(snapshot.operation()));
+  }
+
+  /**
+   * Whether all that it does is to move the main branch along a chain of new snapshots which change
+   * rows, and all that it requires is this table with their parent as that branch's latest.
+   */
+  public boolean onlyChangesRowsOfMain(String tableUuid) {
+    Long parent = changesRows() ? addedSnapshots().getFirst().parentId() : null;
+    Long added = parent;
+    Long tip = parent;
+    for (MetadataUpdate update : request.updates()) {
+      if (update instanceof MetadataUpdate.AddSnapshot add
+          && Objects.equals(add.snapshot().parentId(), added)
+          && !DataOperations.REPLACE.equals(add.snapshot().operation())) {
+        added = add.snapshot().snapshotId();
+      } else if (update instanceof MetadataUpdate.SetSnapshotRef ref
+          && ref.name().equals(SnapshotRef.MAIN_BRANCH)) {
+        tip = ref.snapshotId();
+      } else {
+        return false;
+      }
+    }
+    return parent != null
+        && Objects.equals(tip, added)
+        && request.requirements().stream()
+            .allMatch(
+                requirement ->
+                    switch (requirement) {
+                      case UpdateRequirement.AssertTableUUID table ->
+                          table.uuid().equals(tableUuid);
+                      case UpdateRequirement.AssertRefSnapshotID ref ->
+                          ref.refName().equals(SnapshotRef.MAIN_BRANCH)
+                              && parent.equals(ref.snapshotId());
+                      default -> false;
+                    });
   }
 
   /** The metadata of the table that it creates, before {@link TableRules#admit}. */

@@ -1,0 +1,186 @@
+package dev.firth.tables.commit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.tables.Definition;
+import dev.firth.tables.head.Ancestry;
+import dev.firth.tables.head.Contents;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Waves;
+import dev.firth.tables.manifest.Entries;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableProperties;
+
+/**
+ * Makes an engine's stale delete or overwrite on the table's latest version, as Iceberg's Java
+ * library does when it retries. PyIceberg cannot: it does all its work again, which takes longer
+ * than flushes can wait.
+ *
+ * <p>The result is what the table would hold had the commit come first. So it may pass only
+ * versions that Firth made and that took no row away, and the files it removes must still be there.
+ */
+public final class Rebase {
+  /** It starts again when a merge takes one of its manifests first. */
+  private static final int ATTEMPTS = 4;
+
+  /** How a rebase ended. */
+  public sealed interface Result {
+    record Made(Head head) implements Result {}
+
+    /** The commit is not of a kind that can be rebased, or another came first. */
+    record Refused() implements Result {}
+
+    /** Compaction has replaced a file that the commit removes. */
+    record Compacted() implements Result {}
+  }
+
+  private final Context context;
+  private final Commits commits;
+  private final TableName name;
+  private final List<Snapshot> snapshots;
+  private final BooleanSupplier givenUp;
+
+  /**
+   * @param snapshots a chain on the main branch, whose files have been checked
+   * @param givenUp whether the engine may have stopped waiting
+   */
+  public Rebase(
+      Context context,
+      Commits commits,
+      TableName name,
+      List<Snapshot> snapshots,
+      BooleanSupplier givenUp) {
+    this.context = context;
+    this.commits = commits;
+    this.name = name;
+    this.snapshots = snapshots;
+    this.givenUp = givenUp;
+  }
+
+  /** Fails only if the outcome is unknown. */
+  public CompletableFuture<Result> run(Head.Table table) {
+    return context
+        .heads()
+        .definition(name, table)
+        .thenCompose(
+            definition ->
+                table.progress().buckets() == 0 || isSerializable(definition)
+                    ? completedFuture(Optional.<FileChanges>empty())
+                    : FileChanges.read(context, definition, snapshots))
+        .thenCompose(
+            changes ->
+                changes
+                    .map(found -> attempt(table, found, ATTEMPTS))
+                    .orElseGet(() -> completedFuture(new Result.Refused())));
+  }
+
+  private static boolean isSerializable(Definition table) {
+    return !"snapshot".equals(table.properties().get(TableProperties.DELETE_ISOLATION_LEVEL));
+  }
+
+  private CompletableFuture<Result> attempt(Head.Table tried, FileChanges changes, int left) {
+    return context
+        .heads()
+        .read(name)
+        .thenCompose(
+            stored -> {
+              Head head = stored.head();
+              Head.Table table = head.listed().orElse(null);
+              if (left == 0
+                  || table == null
+                  || !table.uuid().equals(tried.uuid())
+                  || givenUp.getAsBoolean()) {
+                return completedFuture(new Result.Refused());
+              }
+              return Futures.both(
+                  context.heads().contents(name, table),
+                  context.heads().checkpoint(name, table),
+                  (contents, checkpoint) ->
+                      mayPass(table, checkpoint.append(table.history().tail()))
+                          ? commit(head, table, contents, changes, left)
+                          : completedFuture(new Result.Refused()));
+            });
+  }
+
+  /** The commit's parent may have been thinned out, so its number tells what has come since. */
+  private boolean mayPass(Head.Table table, Metadata metadata) {
+    long loaded = snapshots.getFirst().sequenceNumber() - 1;
+    Set<Long> main = metadata.lineage();
+    Long parent = snapshots.getFirst().parentId();
+    return table.soundFrom() instanceof Long soundFrom
+        && soundFrom <= loaded
+        && loaded <= metadata.sequence()
+        && (main.contains(parent) || new Ancestry(metadata).get(parent) == null)
+        && !metadata.snapshotIds().contains(snapshots.getLast().snapshotId())
+        && metadata.snapshots().stream()
+            .filter(snap -> snap.sequence() > loaded && main.contains(snap.id()))
+            .allMatch(snap -> snap.own() && !snap.changesRows() && !snap.isRoot());
+  }
+
+  private CompletableFuture<Result> commit(
+      Head head, Head.Table table, Contents contents, FileChanges changes, int left) {
+    List<Manifest> suspects =
+        contents.manifests().reversed().stream()
+            .filter(m -> !m.deletes() && m.liveFiles() > 0 && changes.mayRemoveFrom(m))
+            .sorted(Comparator.comparingInt(Manifest::specId))
+            .toList();
+    long deadline =
+        head.counter() + Keys.leaseFor(suspects.stream().mapToLong(Manifest::liveFiles).sum());
+    ManifestCopier copier =
+        new ManifestCopier(
+            context, contents.definition(), deadline, snapshots.getLast().snapshotId());
+    return Futures.both(
+        Waves.flatMap(
+            Entries.split(changes.added()),
+            Waves.FILES,
+            files -> copier.copy(List.of(), Set.of(), files).thenApply(List::of)),
+        Waves.flatMap(
+            ManifestCopier.split(suspects),
+            1,
+            run -> copier.copy(run, changes.removed(), List.of()).thenApply(List::of)),
+        (added, copies) -> {
+          if (copies.stream().mapToInt(m -> m.deleted().files()).sum()
+              != changes.removed().size()) {
+            return completedFuture(new Result.Compacted());
+          }
+          Replacement replacement =
+              new Replacement(
+                  suspects.stream().map(Manifest::uri).toList(),
+                  Stream.concat(added.stream(), copies.stream()).toList(),
+                  deadline);
+          Change change =
+              new Change.Rebased(
+                  Change.Once.after(head, context.loop()),
+                  table.uuid(),
+                  table.definition(),
+                  replacement,
+                  changes.added().stream().mapToLong(Entries::bytes).sum(),
+                  changes.removedBytes(),
+                  changes.properties());
+          return commits
+              .submit(name, change)
+              .<Result>thenApply(Result.Made::new)
+              .exceptionallyCompose(
+                  error ->
+                      Futures.cause(error) instanceof FirthException e
+                              && e.code() == ErrorCode.CONFLICT
+                          ? attempt(table, changes, left - 1)
+                          : failedFuture(error));
+        });
+  }
+}

@@ -1,0 +1,175 @@
+package dev.firth.upkeep;
+
+import static dev.firth.upkeep.OneNode.SELF;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.runtime.api.Access;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFiles;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.Snapshot;
+import org.junit.jupiter.api.Test;
+
+/** Engines delete rows from a table that takes flushes, and is compacted every few of them. */
+class EngineDeletesTest {
+  private static final long HOUR_MS = 3_600_000;
+  private static final Map<String, String> JAVA = Map.of("x-client-version", "Apache Iceberg 1.12");
+  private static final Map<String, String> PYTHON = Map.of("user-agent", "PyIceberg/0.11.0");
+
+  private final OneNode node = new OneNode(HOUR_MS);
+  private final Engine engine = new Engine(node, "firth.compaction.files", "8");
+  private final List<Integer> expected = new ArrayList<>();
+  private int written;
+
+  @Test
+  void compactionWaitsFromAStatementsLoadUntilItsCommit() {
+    DataFile victim = flushes(7);
+    engine.headers = JAVA;
+    DeleteFiles delete = engine.table().newDelete().deleteFile(victim).validateFilesExist();
+    flushes(10);
+    engine.reportScanOf(MetadataColumns.FILE_PATH.fieldId(), Access.OPEN);
+    flushes(300);
+    assertThat(node.count("compactions")).isZero();
+
+    delete.commit();
+    flushes(40);
+
+    assertThat(node.liveFiles()).isLessThan(40);
+    expected.removeFirst();
+    assertThat(engine.numbers()).isEqualTo(expected);
+  }
+
+  @Test
+  void aCompactionThatIsReadyWaitsOutALoadsHoldAndIsNotWasted() {
+    List<Long> atLoad = new ArrayList<>();
+    node.beforeRewrite =
+        () -> {
+          engine.headers = JAVA;
+          engine.refresh();
+          atLoad.add(node.loop.nowMs());
+        };
+    while (node.count("compactions") == 0) {
+      flushes(1);
+    }
+
+    assertThat(node.loop.nowMs() - atLoad.getFirst()).isBetween(20_000L, 30_000L);
+    assertThat(node.count("compactions_lost")).isZero();
+  }
+
+  @Test
+  void aStatementThatNeverCommitsHoldsCompactionForTheGracePeriod() {
+    engine.reportScanOf(MetadataColumns.FILE_PATH.fieldId(), Access.OPEN);
+    flushes(30);
+    node.loop.advance(HOUR_MS - 100_000);
+    assertThat(node.liveFiles()).isEqualTo(30);
+
+    node.loop.advance(200_000);
+
+    assertThat(node.liveFiles()).isEqualTo(1);
+  }
+
+  @Test
+  void queriesAndReadersHoldNothing() {
+    engine.reportScanOf(2, Access.OPEN);
+    engine.reportScanOf(
+        MetadataColumns.FILE_PATH.fieldId(), (scope, _) -> scope == Access.Scope.READ);
+    flushes(30);
+
+    assertThat(node.count("compactions")).isPositive();
+  }
+
+  @Test
+  void anEngineThatPollsLeavesCompactionMostOfTheTime() {
+    engine.headers = JAVA;
+    long most = 0;
+    for (int i = 0; i < 1_000; i++) {
+      engine.refresh();
+      flushes(1);
+      most = i < 250 ? 0 : Math.max(most, node.liveFiles());
+    }
+
+    assertThat(most).isLessThan(60);
+  }
+
+  @Test
+  void aStaleDeleteIsMadeOnTheLatestVersion() {
+    DataFile victim = flushes(2);
+    engine.headers = PYTHON;
+    engine.beforeCommit = () -> flushes(3);
+
+    engine.table().newDelete().deleteFile(victim).set("ticket", "17").commit();
+
+    Snapshot made = engine.table().currentSnapshot();
+    assertThat(made.operation()).isEqualTo("delete");
+    assertThat(made.summary())
+        .containsEntry("ticket", "17")
+        .containsEntry("deleted-records", "1")
+        .containsEntry("total-records", "4")
+        .containsKey("firth.offsets");
+    expected.removeFirst();
+    assertThat(engine.numbers()).isEqualTo(expected);
+  }
+
+  @Test
+  void aStaleDeleteThatLostToCompactionGetsInAtItsNextTry() {
+    DataFile victim = flushes(2);
+    engine.headers = PYTHON;
+    engine.beforeCommit = () -> flushes(30);
+    assertThatThrownBy(engine.table().newDelete().deleteFile(victim)::commit)
+        .hasMessageContaining("Compaction has replaced a file");
+    assertThat(engine.numbers()).isEqualTo(expected);
+
+    DataFile next = flushes(1);
+    expected.removeLast();
+    engine.beforeCommit = () -> flushes(100);
+    engine.table().newDelete().deleteFile(next).commit();
+    flushes(30);
+
+    assertThat(engine.numbers()).isEqualTo(expected);
+    assertThat(node.liveFiles()).isLessThan(30);
+  }
+
+  @Test
+  void aStaleDeleteDoesNotPassAnotherEnginesCommit() {
+    DataFile victim = flushes(1);
+    DataFile other = flushes(1);
+    engine.headers = PYTHON;
+    engine.beforeCommit =
+        () -> {
+          // This one is stale too, and is rebased.
+          engine.beforeCommit = () -> flushes(1);
+          engine.table().newDelete().deleteFile(other).commit();
+        };
+
+    assertThatThrownBy(engine.table().newDelete().deleteFile(victim)::commit)
+        .hasMessageContaining("409");
+
+    assertThat(engine.numbers()).containsExactly(0, 2);
+  }
+
+  @Test
+  void aStaleDeleteIsRefusedUnderSerializableIsolation() {
+    DataFile victim = flushes(1);
+    engine.table().updateProperties().set("write.delete.isolation-level", "serializable").commit();
+    engine.headers = PYTHON;
+    engine.beforeCommit = () -> flushes(1);
+
+    assertThatThrownBy(engine.table().newDelete().deleteFile(victim)::commit)
+        .hasMessageContaining("409");
+  }
+
+  /** Returns the first one's file. */
+  private DataFile flushes(int count) {
+    List<DataFile> files = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      expected.add(written);
+      files.add(node.firstFile(node.write(SELF, "{'robot': 1, 'n': %d}".formatted(written++))));
+      node.loop.advance(1_500);
+    }
+    return files.getFirst();
+  }
+}
