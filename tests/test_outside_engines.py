@@ -51,7 +51,7 @@ def streaming(cluster: DevCluster, table: str) -> Iterator[list[int]]:
 
 def stale_table(cluster: DevCluster, table: str) -> Table:
     """The table as it was before the last flush."""
-    stale = cluster.catalog().load_table(table)
+    stale: Table = cluster.catalog().load_table(table)
     cluster.read(table, stale.scan().count() + 1)
     return stale
 
