@@ -84,7 +84,7 @@ final class Copier {
     void queueNext() {
       while (keys.size() < files.size()) {
         Checked file = files.get(keys.size());
-        Optional<KeptCopies.Copy> made = kept.find(file.file().location(), file.etag());
+        Optional<String> made = kept.find(file.file().location(), file.etag());
         if (made.isEmpty()) {
           Futures.on(
               window.run(places(file), () -> begin(file)),
@@ -93,7 +93,7 @@ final class Copier {
           return;
         }
         progress.copied++;
-        keys.add(completedFuture(made.get().key()));
+        keys.add(completedFuture(made.get()));
       }
       Futures.pipe(Futures.map(keys, key -> key), result);
     }

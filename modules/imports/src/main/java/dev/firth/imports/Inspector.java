@@ -41,8 +41,8 @@ final class Inspector {
    */
   private static final int COLUMN_BYTES = 125;
 
-  /** A file that fits. Its {@link PageCheck#content} covers only the pages that were read. */
-  record Checked(DataFile file, boolean byName, long outline, long content, String etag) {}
+  /** A file that fits. */
+  record Checked(DataFile file, boolean byName, String etag) {}
 
   private final Loop loop;
   private final Storage storage;
@@ -160,13 +160,9 @@ final class Inspector {
                                       : loop.compute(() -> judge.apply(tail)))
                           .thenCompose(
                               entry ->
-                                  kept.find(file, first.etag())
-                                      .map(
-                                          copy ->
-                                              completedFuture(
-                                                  checked(entry, copy.content(), first.etag())))
-                                      .orElseGet(
-                                          () -> checkPages(key, first.etag(), entry, report))));
+                                  kept.find(file, first.etag()).isPresent()
+                                      ? completedFuture(checked(entry, first.etag()))
+                                      : checkPages(key, first.etag(), entry, report)));
             });
   }
 
@@ -182,11 +178,11 @@ final class Inspector {
     return (check.isDone()
             ? Futures.done()
             : openFiles.run(check.length(), () -> readOn(key, etag, check)))
-        .thenApply(_ -> checked(entry, check.content(), etag));
+        .thenApply(_ -> checked(entry, etag));
   }
 
-  private static Checked checked(FileCheck.Entry entry, long content, String etag) {
-    return new Checked(entry.file(), entry.byName(), entry.outline(), content, etag);
+  private static Checked checked(FileCheck.Entry entry, String etag) {
+    return new Checked(entry.file(), entry.byName(), etag);
   }
 
   private CompletableFuture<Void> readOn(String key, String etag, PageCheck check) {

@@ -24,20 +24,16 @@ import org.apache.iceberg.SchemaParser;
  *
  * <p>A file is copied only once it has passed its checks, and workers cannot write where copies
  * are. So a copy is the record of the check: its name has a digest of the file's version and of all
- * that it was checked against, and the hash of its values. Any node can then go on where another
- * has stopped. A name takes no text from the worker's, which could make it match a worker's grant.
+ * that it was checked against. Any node can then go on where another has stopped. A name takes no
+ * text from the worker's, which could make it match a worker's grant.
  */
 final class KeptCopies {
-  private static final Pattern NAME =
-      Pattern.compile("([0-9a-f]{32})-([0-9a-f]{16})-[0-9a-f]{16}\\.parquet");
-
-  /** The {@code content} is that of {@link Checked}. */
-  record Copy(String key, long content) {}
+  private static final Pattern NAME = Pattern.compile("([0-9a-f]{32})-[0-9a-f]{16}\\.parquet");
 
   private final String prefix;
   private final Report report;
   private final String checks;
-  private final Map<String, Copy> byDigest = new HashMap<>();
+  private final Map<String, String> byDigest = new HashMap<>();
 
   /** The {@code listed} objects are those under the prefix. */
   KeptCopies(String prefix, Report report, PartitionSpec spec, List<Listed> listed) {
@@ -51,13 +47,13 @@ final class KeptCopies {
     for (Listed object : listed) {
       Matcher name = NAME.matcher(object.key().substring(prefix.length()));
       if (name.matches()) {
-        byDigest.putIfAbsent(
-            name.group(1), new Copy(object.key(), HexFormat.fromHexDigitsToLong(name.group(2))));
+        byDigest.putIfAbsent(name.group(1), object.key());
       }
     }
   }
 
-  Optional<Copy> find(String uri, String etag) {
+  /** The key of the copy of this version of a file, if one has been made. */
+  Optional<String> find(String uri, String etag) {
     return byDigest.isEmpty()
         ? Optional.empty()
         : Optional.ofNullable(byDigest.get(digest(uri, etag)));
@@ -66,13 +62,7 @@ final class KeptCopies {
   /** Each try has a nonce of its own, so one that lands late replaces nothing. */
   String newKey(Checked file, String nonce) {
     String digest = digest(file.file().location(), file.etag());
-    return prefix
-        + digest
-        + "-"
-        + HexFormat.of().toHexDigits(file.content())
-        + "-"
-        + nonce
-        + ".parquet";
+    return prefix + digest + "-" + nonce + ".parquet";
   }
 
   private String digest(String uri, String etag) {

@@ -27,14 +27,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a table from loading a file twice. A commit checks its plan's files against the record that
@@ -97,7 +96,7 @@ final class LoadedFiles {
   }
 
   /** For each of the files that the table has had, by its index, whether its version differs. */
-  CompletableFuture<SortedMap<Integer, Boolean>> find(Target head, List<SourceFile> files) {
+  CompletableFuture<NavigableMap<Integer, Boolean>> find(Target head, List<SourceFile> files) {
     return head.table() == null || files.isEmpty()
         ? completedFuture(new TreeMap<>())
         : withRecord(head, (_, stored, record) -> stored.find(record, files));
@@ -116,14 +115,16 @@ final class LoadedFiles {
       return completedFuture(Optional.empty());
     }
     Use<Optional<RecordSwap>> use =
-        (key, stored, record) ->
+        (from, stored, record) ->
             (once
                     ? stored.find(record, files).thenAccept(had -> refuse(plan, files, had))
                     : Futures.done())
                 .thenCompose(
-                    _ -> stored.add(clears ? record.next().cleared() : record.next(), files))
+                    _ -> clears ? stored.clear(record.next()) : completedFuture(record.next()))
+                .thenCompose(next -> stored.add(next, files))
                 .thenCompose(
-                    next -> stored.put(next).thenApply(to -> Optional.of(new RecordSwap(key, to))));
+                    next ->
+                        stored.put(next).thenApply(to -> Optional.of(new RecordSwap(from, to))));
     return tables
         .read(plan.request().tableName())
         .thenCompose(
@@ -144,12 +145,13 @@ final class LoadedFiles {
                     ? Futures.done()
                     : withRecord(
                         head,
-                        (key, stored, record) -> stored.collect(requireNonNull(key), record)));
+                        (from, stored, record) ->
+                            stored.collect(requireNonNull(from.loadedFiles()), record)));
   }
 
-  /** Something that is done with a table's record, whose key is null if the head names none. */
+  /** Something that is done with a table's record, as its head has it. */
   private interface Use<T> {
-    CompletableFuture<T> apply(@Nullable String key, FileRecords stored, FileRecord record);
+    CompletableFuture<T> apply(ImportTables.Imported from, FileRecords stored, FileRecord record);
   }
 
   /** A record is deleted once it is replaced, so it is damaged only if the head still names it. */
@@ -158,7 +160,8 @@ final class LoadedFiles {
     String key = head.imported().loadedFiles();
     FileRecords stored = new FileRecords(loop, storage, table.uuid());
     return (key == null ? earlier(table.uuid(), stored) : stored.read(key))
-        .thenCompose(record -> use.apply(key, stored, record))
+        .thenApply(record -> head.imported().rolledBack() ? record.restored() : record)
+        .thenCompose(record -> use.apply(head.imported(), stored, record))
         .exceptionallyCompose(
             error ->
                 Futures.cause(error) instanceof DamagedException
@@ -224,7 +227,8 @@ final class LoadedFiles {
     return new SourceFile(kind + UUID.nameUUIDFromBytes(Json.write(value)), "");
   }
 
-  private static void refuse(Plan plan, List<SourceFile> files, SortedMap<Integer, Boolean> had) {
+  private static void refuse(
+      Plan plan, List<SourceFile> files, NavigableMap<Integer, Boolean> had) {
     if (had.isEmpty()) {
       return;
     }

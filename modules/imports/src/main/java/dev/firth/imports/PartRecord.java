@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param copies a {@link Report#digest digest} of the names of the copies that the manifest names.
  *     It is null in earlier releases, whose manifests name the workers' own files.
  * @param files how many of the reported files have rows; the others are left out
- * @param outline the sum of its files' outlines, which tells other rows of the same number; null in
- *     earlier releases
- * @param content the sum of the hashes of its values; null unless a node has read them all
  * @param manifest null when no file has rows
  */
 record PartRecord(
@@ -31,8 +28,6 @@ record PartRecord(
     @Nullable String copies,
     int files,
     long rows,
-    @Nullable Long outline,
-    @Nullable Long content,
     @Nullable Part manifest)
     implements Versioned {
 

@@ -332,8 +332,6 @@ final class Reports {
                 Report.digest(copies),
                 names.size(),
                 rows(filled),
-                filled.stream().mapToLong(Checked::outline).sum(),
-                report.checksPages() ? filled.stream().mapToLong(Checked::content).sum() : null,
                 written));
   }
 

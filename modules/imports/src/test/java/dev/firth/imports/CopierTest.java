@@ -103,7 +103,7 @@ class CopierTest {
             .build();
     Report report = new Report("a", List.of(), Map.of(), null, null, null);
     return copier.copy(
-        Collections.nCopies(count, new Checked(file, false, 0, 0, etag)),
+        Collections.nCopies(count, new Checked(file, false, etag)),
         new KeptCopies(part + "/", report, PartitionSpec.unpartitioned(), List.of()),
         new ReportProgress());
   }

@@ -40,6 +40,31 @@ class ReplacingTest {
   }
 
   @Test
+  void aRollbackBringsBackTheFilesThatAReplaceForgot() {
+    jobs.create("");
+    jobs.load("first", "'inputs': ['/a']", "mon");
+    JsonNode good = node.table("GET").at("/metadata/current-snapshot-id");
+    for (int night = 0; night < 12; night++) {
+      jobs.load("night" + night, TABLE + ", 'inputs': ['/night%d']".formatted(night), "tue");
+    }
+    jobs.loop.advance(5_000);
+    assertThat(jobs.keys(".*/_loaded/.*")).hasSizeLessThan(7);
+    String rollback =
+        "{'action': 'set-snapshot-ref', 'ref-name': 'main', 'type': 'branch', 'snapshot-id': "
+            + good
+            + "}";
+    node.catalog(
+        "POST",
+        "/fleet/tables/history",
+        json("{'requirements': [], 'updates': [" + rollback + "]}"));
+
+    refused(() -> jobs.load("again", "'new_files': true, 'inputs': ['/a']", "mon"), "/a");
+    jobs.load("next", "'new_files': true, 'inputs': ['/b']", "wed");
+    refused(() -> node.ask("POST again/commit"), "/a");
+    assertThat(jobs.rows()).isEqualTo(2);
+  }
+
+  @Test
   void onlyThePartitionsWithNewRowsAreReplaced() {
     jobs.create(BY_DAY);
     jobs.load("first", "", "a", "b", "b", "c", "e");

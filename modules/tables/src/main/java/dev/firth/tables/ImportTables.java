@@ -6,6 +6,7 @@ import dev.firth.tables.manifest.ManifestLayout;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -108,7 +109,7 @@ public interface ImportTables {
   }
 
   /** Puts a record of loaded files in the place of the one that it was checked against. */
-  record RecordSwap(@Nullable String from, String to) {}
+  record RecordSwap(Imported from, String to) {}
 
   /**
    * Which rows an import takes the place of.
@@ -123,9 +124,29 @@ public interface ImportTables {
    *
    * @param count how many have committed, apart from those of releases up to 0.3.0
    * @param loadedFiles the key of the record of their files; null until one has named any
+   * @param rolledBack whether the table has been rolled back since that record was made
    */
-  record Imported(long count, @Nullable String loadedFiles) {
-    public static final Imported NONE = new Imported(0, null);
+  record Imported(
+      long count,
+      @Nullable String loadedFiles,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean rolledBack) {
+    public static final Imported NONE = new Imported(0, null, false);
+
+    /** Whether a check of files against the other would have had the same result. */
+    public boolean hasRecordOf(Imported other) {
+      return Objects.equals(loadedFiles, other.loadedFiles) && rolledBack == other.rolledBack;
+    }
+
+    /** After one more import, which may have stored a record. */
+    public Imported next(@Nullable RecordSwap swap) {
+      return swap == null
+          ? new Imported(count + 1, loadedFiles, rolledBack)
+          : new Imported(count + 1, swap.to(), false);
+    }
+
+    public Imported afterRollback() {
+      return new Imported(count, loadedFiles, loadedFiles != null);
+    }
   }
 
   /** What a new table is made from. Its field IDs are assigned afresh. */

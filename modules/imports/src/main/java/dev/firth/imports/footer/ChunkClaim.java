@@ -1,9 +1,7 @@
 package dev.firth.imports.footer;
 
 import dev.firth.imports.pages.ChunkDecoder;
-import dev.firth.imports.pages.ValueHashes;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.format.ColumnMetaData;
 
@@ -22,16 +20,11 @@ public record ChunkClaim(
 
   /**
    * Throws {@link Misfit} unless it is true of these pages. Returns how many rows start in them.
-   *
-   * @param content gets the hashes of their values
    */
-  long check(PageReader pages, LongConsumer content) {
+  long check(PageReader pages) {
     return decoder.forEachValue(
         pages,
         (value, times) -> {
-          if (value != null) {
-            content.accept(times * ValueHashes.add(fieldId, value));
-          }
           if (deniesNan && value instanceof Number number && Double.isNaN(number.doubleValue())) {
             throw new Misfit(
                 "column '%s' has a NaN that its bounds leave out, so engines would skip rows that they look for."

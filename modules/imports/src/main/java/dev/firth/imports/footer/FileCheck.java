@@ -8,15 +8,12 @@ import dev.firth.imports.pages.ChunkDecoder;
 import dev.firth.imports.pages.MapKeyCheck;
 import dev.firth.imports.pages.ValueCheck;
 import dev.firth.rows.PartitionTransform;
-import dev.firth.runtime.Json;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.UUID;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -49,10 +46,9 @@ public final class FileCheck {
    * A file that fits.
    *
    * @param byName whether it lacks field IDs, so that readers find its columns by their names
-   * @param outline a hash of its columns' least and greatest values, and their nulls
    * @param claims what it takes on its writer's word, until the pages have been read
    */
-  public record Entry(DataFile file, boolean byName, long outline, List<ChunkClaim> claims) {}
+  public record Entry(DataFile file, boolean byName, List<ChunkClaim> claims) {}
 
   private FileCheck(FileMetaData footer, PartitionSpec spec) {
     this.spec = spec;
@@ -93,8 +89,7 @@ public final class FileCheck {
               partition,
               (field, value) -> claims.add(check.claim(field, value))));
     }
-    return new Entry(
-        entry.build(), !check.match.hasIds(), check.outline(), check.chunkClaims(claims));
+    return new Entry(entry.build(), !check.match.hasIds(), check.chunkClaims(claims));
   }
 
   private PartitionClaim claim(PartitionField field, @Nullable Object value) {
@@ -209,19 +204,6 @@ public final class FileCheck {
 
   private List<ColumnMetaData> chunks(int leaf) {
     return groups.stream().map(group -> group.getColumns().get(leaf).getMeta_data()).toList();
-  }
-
-  /** It is the same for the same rows in any order and encoding, and with added empty columns. */
-  private long outline() {
-    Map<Integer, List<?>> bounded = new TreeMap<>();
-    columns.forEach(
-        (id, column) -> {
-          ColumnSummary.Bounds bounds = column.bounds();
-          if (bounds != null) {
-            bounded.put(id, Arrays.asList(bounds.lower(), bounds.upper(), column.nulls()));
-          }
-        });
-    return UUID.nameUUIDFromBytes(Json.write(bounded)).getLeastSignificantBits();
   }
 
   private Metrics metrics() {

@@ -27,7 +27,6 @@ public final class PageCheck {
   private long offset;
   private long values;
   private long rows;
-  private long content;
   private int window = WINDOW_BYTES;
   private byte[] dictionary = {};
 
@@ -43,11 +42,6 @@ public final class PageCheck {
 
   public boolean isDone() {
     return left.isEmpty();
-  }
-
-  /** The sum of the hashes of all values so far: the same in any order and encoding. */
-  public long content() {
-    return content;
   }
 
   /** Where in the file the next read starts. */
@@ -111,9 +105,7 @@ public final class PageCheck {
           "column '%s' has pages or a dictionary that this node has no room to decode. Write smaller ones",
           column);
     }
-    rows +=
-        claim.check(
-            new ChunkReader(bytes, claim.chunk(), pages, maxPageBytes), hash -> content += hash);
+    rows += claim.check(new ChunkReader(bytes, claim.chunk(), pages, maxPageBytes));
     offset += pages.length() - dictionary.length;
     values += pages.values();
     if (pages.values() < valuesLeft) {

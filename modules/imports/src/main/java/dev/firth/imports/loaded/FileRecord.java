@@ -1,6 +1,7 @@
 package dev.firth.imports.loaded;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The files that a table has loaded, at one moment. Each commit that names files stores a new one,
@@ -9,11 +10,13 @@ import java.util.List;
  * @param generation how many came before it. An object's name starts with the generation that it
  *     was written for, so it is garbage once a record of that generation or a later one lacks it.
  * @param runs oldest first
+ * @param replaced the runs that imports of the whole table have taken the place of. They count
+ *     again after a rollback, which may have brought their rows back.
  */
-public record FileRecord(int format, long generation, List<Run> runs) {
+public record FileRecord(int format, long generation, List<Run> runs, List<Run> replaced) {
   private static final int FORMAT = 1;
 
-  public static final FileRecord EMPTY = new FileRecord(FORMAT, 0, List.of());
+  public static final FileRecord EMPTY = new FileRecord(FORMAT, 0, List.of(), List.of());
 
   public FileRecord {
     if (format != FORMAT) {
@@ -23,14 +26,19 @@ public record FileRecord(int format, long generation, List<Run> runs) {
 
   /** The next generation, with the same files. */
   public FileRecord next() {
-    return new FileRecord(FORMAT, generation + 1, runs);
+    return new FileRecord(FORMAT, generation + 1, runs, replaced);
   }
 
-  public FileRecord cleared() {
-    return with(List.of());
+  /** With the replaced files among those that count. */
+  public FileRecord restored() {
+    return with(all(), List.of());
   }
 
-  FileRecord with(List<Run> others) {
-    return new FileRecord(FORMAT, generation, others);
+  List<Run> all() {
+    return Stream.concat(replaced.stream(), runs.stream()).toList();
+  }
+
+  FileRecord with(List<Run> newRuns, List<Run> newReplaced) {
+    return new FileRecord(FORMAT, generation, newRuns, newReplaced);
   }
 }

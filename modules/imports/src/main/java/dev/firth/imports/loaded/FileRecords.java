@@ -17,9 +17,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -80,7 +80,7 @@ public final class FileRecords {
   }
 
   /** For each of the files that the record has, by its index, whether its version differs. */
-  public CompletableFuture<SortedMap<Integer, Boolean>> find(
+  public CompletableFuture<NavigableMap<Integer, Boolean>> find(
       FileRecord record, List<SourceFile> files) {
     if (record.runs().isEmpty()) {
       return completedFuture(new TreeMap<>());
@@ -102,28 +102,42 @@ public final class FileRecords {
                 loop.serve(
                     () -> {
                       // A later run has the later version.
-                      SortedMap<Integer, Boolean> found = new TreeMap<>();
+                      NavigableMap<Integer, Boolean> found = new TreeMap<>();
                       matches.forEach(found::putAll);
                       return found;
                     }));
   }
 
-  /**
-   * Stores a run of these files, and answers with the record that has it. The run takes in the
-   * latest ones while they are no more than twice its size, so small imports leave few runs.
-   */
+  /** Stores a run of these files, and answers with the record that has it. */
   public CompletableFuture<FileRecord> add(FileRecord record, List<SourceFile> files) {
-    if (files.isEmpty()) {
-      return completedFuture(record);
-    }
-    List<Run> kept = new ArrayList<>(record.runs());
+    return files.isEmpty()
+        ? completedFuture(record)
+        : append(record, record.runs(), files)
+            .thenApply(runs -> record.with(runs, record.replaced()));
+  }
+
+  /** The record of a table whose rows have all been replaced. */
+  public CompletableFuture<FileRecord> clear(FileRecord record) {
+    return append(record, record.all(), List.of()).thenApply(runs -> record.with(List.of(), runs));
+  }
+
+  /**
+   * A new run takes in the latest ones while they are no more than twice its size, so that small
+   * imports leave few runs. Without files, the last run is the new one.
+   */
+  private CompletableFuture<List<Run>> append(
+      FileRecord record, List<Run> runs, List<SourceFile> files) {
+    List<Run> kept = new ArrayList<>(runs);
     List<Run> merged = new ArrayList<>();
     int size = files.size();
     while (!kept.isEmpty()
-        && kept.getLast().files() <= 2 * size
+        && (size == 0 || kept.getLast().files() <= 2 * size)
         && kept.getLast().files() + size <= MERGED_FILES) {
       size += kept.getLast().files();
       merged.addFirst(kept.removeLast());
+    }
+    if (files.isEmpty() && merged.size() < 2) {
+      return completedFuture(runs);
     }
     String name = name(record, ".run");
     return Waves.flatMap(merged, Waves.RECORDS, this::blocks)
@@ -133,13 +147,13 @@ public final class FileRecords {
               kept.add(encoded.run());
               return storage.put(folder + name, Unpooled.wrappedBuffer(encoded.bytes()));
             })
-        .thenApply(_ -> record.with(List.copyOf(kept)));
+        .thenApply(_ -> List.copyOf(kept));
   }
 
   /** Deletes what neither this record, which a head has named, nor any later one can need. */
   public CompletableFuture<Void> collect(String key, FileRecord record) {
     Set<String> needed = new HashSet<>(Set.of(key));
-    record.runs().forEach(run -> needed.add(folder + run.name()));
+    record.all().forEach(run -> needed.add(folder + run.name()));
     return storage
         .list(folder)
         .thenCompose(

@@ -6,14 +6,14 @@ import org.apache.parquet.io.api.Binary;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes values as {@link ChunkDecoder} hands them over. */
-public final class ValueHashes {
+final class ValueHashes {
   private static final int PIECE_BYTES = 64 << 10;
   private static final XxHash BYTES = new XxHash();
 
   private ValueHashes() {}
 
   /** Adds a value to a hash. No two numbers of one type give the same. */
-  public static long add(long hash, @Nullable Object value) {
+  static long add(long hash, @Nullable Object value) {
     return mix(
         mix(hash)
             ^ switch (value) {

@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -101,8 +100,7 @@ public final class Overwrite {
       return completedFuture(head);
     }
     ImportTables.RecordSwap record = terms.loadedFiles();
-    if (left == 0
-        || (record != null && !Objects.equals(record.from(), table.imported().loadedFiles()))) {
+    if (left == 0 || (record != null && !table.imported().hasRecordOf(record.from()))) {
       throw ImportRules.overtaken(id);
     }
     return context

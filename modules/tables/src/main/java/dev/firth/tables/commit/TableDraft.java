@@ -202,7 +202,7 @@ final class TableDraft {
   long addImport(Change.CommitImport commit) {
     ImportTables.RecordSwap record = commit.terms().loadedFiles();
     Removal removal = commit.removal();
-    if ((record != null && !Objects.equals(record.from(), imported.loadedFiles()))
+    if ((record != null && !imported.hasRecordOf(record.from()))
         || (removal != null
             && !removal.appliesTo(
                 requireNonNull(manifests),
@@ -223,8 +223,7 @@ final class TableDraft {
                 removal.manifests().removed(),
                 bytes,
                 removal.bytes()));
-    imported =
-        new Imported(imported.count() + 1, record == null ? imported.loadedFiles() : record.to());
+    imported = imported.next(record);
     reserved = false;
     byName |= parts.stream().anyMatch(ImportTables.Part::byName);
     if (parts.stream().anyMatch(ImportTables.Part::ofEarlierRelease)) {
@@ -331,6 +330,8 @@ final class TableDraft {
     }
     Metadata before = history().append(tail);
     Metadata after = commit.apply(name, uploads.root(), before, progress, nowMs);
+    boolean rolledBack =
+        !after.lineage().containsAll(before.current().stream().map(Snap::id).toList());
     MetadataSize.check(before, after, outside.memoryBytes());
     OldEntries old =
         new OldEntries(before, after, requireNonNullElse(soundFrom, before.sequence()));
@@ -370,6 +371,9 @@ final class TableDraft {
     definitionCounter = uploads.counter();
     if (progress.buckets() == 0) {
       progress = Progress.start(StreamRules.buckets(definition.properties()), nowMs);
+    }
+    if (rolledBack) {
+      imported = imported.afterRollback();
     }
     if (old.mayReturn()) {
       mendAgain();
