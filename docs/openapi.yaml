@@ -234,6 +234,49 @@ paths:
         "200": { description: "An object whose field inputs is the plan's list, or null" }
         default: { $ref: "#/components/responses/Error" }
 
+  /api/imports/{id}/amend:
+    parameters: [$ref: "#/components/parameters/Import"]
+    post:
+      operationId: amendImport
+      summary: Gives an open import other inputs for its missing parts, or a number of bad rows
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                inputs: { type: array, items: {}, description: "One value for each part, as in a plan" }
+                max_bad_rows: { type: integer, format: int64 }
+      responses:
+        "200": { $ref: "#/components/responses/Import" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/imports/{id}/parts/{part}/bad-rows:
+    parameters: [$ref: "#/components/parameters/Import", $ref: "#/components/parameters/Part"]
+    put:
+      operationId: setRowsAside
+      summary: Keeps the rows that an attempt left out. Its report then counts them.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [attempt, rows]
+              properties:
+                attempt: { type: string }
+                rows: { type: array, items: { type: object }, description: "Each has a file, a line, a reason and a text" }
+      responses:
+        "200": { description: They are kept }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: badRows
+      summary: The rows that the winning attempt set aside
+      responses:
+        "200": { description: An object whose field rows is their list }
+        default: { $ref: "#/components/responses/Error" }
+
   /api/imports/{id}/parts/{part}/attempts:
     parameters: [$ref: "#/components/parameters/Import", $ref: "#/components/parameters/Part"]
     post:
@@ -250,6 +293,8 @@ paths:
                   attempt: { type: string }
                   location: { type: string }
                   input: { description: What the plan pinned for this part }
+                  input_checksum: { type: integer, description: Only if the inputs have been amended }
+                  max_bad_rows: { type: integer, format: int64 }
         default: { $ref: "#/components/responses/Error" }
 
   /api/imports/{id}/parts/{part}:
@@ -457,6 +502,8 @@ components:
               expected_rows: { type: integer, format: int64 }
               schema_id: { type: integer }
               check_pages: { type: boolean, default: true }
+              bad_rows: { type: integer, format: int64 }
+              input_checksum: { type: integer, description: As the attempt gave it }
 
   schemas:
     Import:
@@ -467,6 +514,8 @@ components:
         state: { enum: [open, committed, aborted] }
         parts: { type: integer }
         missing: { type: array, items: { type: integer } }
+        bad_rows: { type: integer, format: int64 }
+        parts_with_bad_rows: { type: array, items: { type: integer } }
         rows: { type: integer, format: int64 }
         files: { type: integer, format: int64 }
         bytes: { type: integer, format: int64 }

@@ -175,11 +175,12 @@ def test_steps_and_a_changed_input(cluster: DevCluster, table: str, tmp_path: Pa
 
     (tmp_path / "3.csv").write_text("n\n33\n")
     assert f"{tmp_path}/3.csv has changed" in failure(cluster, "import", "work", name)
-    assert f"{tmp_path}/3.csv has changed" in failure(cluster, "import", *job)
+    (tmp_path / "0.csv").write_text("n\n10\n")
+    assert f"{tmp_path}/0.csv has changed" in failure(cluster, "import", *job)
 
     cluster.firth("import", "abort", name)
     cluster.firth("import", *job)
-    assert sorted(cluster.read(table, 0)["n"].to_pylist()) == [0, 1, 2, 33]
+    assert sorted(cluster.read(table, 0)["n"].to_pylist()) == [1, 2, 10, 33]
 
 
 def test_write_takes_all_of_its_files_or_none_and_can_be_repeated(

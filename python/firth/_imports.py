@@ -46,6 +46,7 @@ class ImportStatus:
     )
     seconds_left: int | None = field(default=None, compare=False)
     error: str | None = field(default=None, compare=False)
+    bad_rows: int = field(default=0, compare=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -56,6 +57,8 @@ class Attempt:
     id: str
     location: str
     input: Any
+    # Tells an amended input from the plan's. The report gives it back.
+    input_checksum: int | None = None
 
 
 class BulkImport:
@@ -105,7 +108,13 @@ class BulkImport:
 
     def attempt(self, part: int) -> Attempt:
         answer = self._call("POST", f"/parts/{part}/attempts")
-        return Attempt(part, answer["attempt"], answer["location"], answer.get("input"))
+        return Attempt(
+            part,
+            answer["attempt"],
+            answer["location"],
+            answer.get("input"),
+            answer.get("input_checksum"),
+        )
 
     def write(
         self,
@@ -177,6 +186,7 @@ class BulkImport:
             "files": list(files),
             "expected_rows": expected_rows,
             "check_pages": check_pages,
+            "input_checksum": attempt.input_checksum,
         }
         return bool(self._await("PUT", f"/parts/{attempt.part}", body)["accepted"])
 
@@ -266,6 +276,7 @@ def _status(answer: Any) -> ImportStatus:
         answer.get("activity"),
         answer.get("seconds_left"),
         (answer.get("error") or {}).get("message"),
+        answer.get("bad_rows", 0),
     )
 
 

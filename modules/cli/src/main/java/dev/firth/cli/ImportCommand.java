@@ -9,6 +9,7 @@ import dev.firth.importer.Load;
 import dev.firth.importer.Planner;
 import dev.firth.importer.input.ObjectStores;
 import dev.firth.runtime.Json;
+import dev.firth.wire.BadRow;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -146,6 +147,20 @@ final class ImportCommand implements Callable<Integer> {
       @Mixin Output out)
       throws IOException {
     ask(node, id, bulk -> Planner.commit(bulk, append, discardStreamedRows), out);
+  }
+
+  @Command(name = "bad-rows", description = "Prints the rows that were set aside, as JSON Lines.")
+  void badRows(@Parameters(paramLabel = "ID") String id, @Mixin NodeOptions node, @Mixin Output out)
+      throws IOException {
+    try (FirthClient client = FirthClient.connect(node.settings())) {
+      BulkImport bulk = client.bulkImport(id);
+      for (int part : bulk.status().partsWithBadRows()) {
+        for (BadRow row : bulk.badRows(part)) {
+          JsonNode json = Json.MAPPER.valueToTree(row);
+          out.print(json, json::toString);
+        }
+      }
+    }
   }
 
   @Command(description = "Gives an import up. Its files are deleted later.")

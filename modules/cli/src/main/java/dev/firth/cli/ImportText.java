@@ -36,7 +36,15 @@ final class ImportText {
                           : " Missing: " + missing,
                       activity(status),
                       error(status));
-        };
+        }
+        + badRows(status);
+  }
+
+  private static String badRows(ImportStatus status) {
+    return status.badRows() == 0 || status.state() == ImportStatus.State.ABORTED
+        ? ""
+        : "%n%d bad row(s) are set aside. To see them: firth import bad-rows %s"
+            .formatted(status.badRows(), status.id());
   }
 
   /** For a list. */

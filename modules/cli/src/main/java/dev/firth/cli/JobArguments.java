@@ -66,6 +66,13 @@ final class JobArguments {
       description = "Refuse to commit any other number of rows.")
   @Nullable Long expectedRows;
 
+  @Option(
+      names = "--max-bad-rows",
+      paramLabel = "N",
+      description =
+          "Set up to so many rows aside if they do not fit (0). May be raised on resuming.")
+  @Nullable Long maxBadRows;
+
   @Option(names = "--no-split", description = "Read each file in one piece.")
   boolean noSplit;
 
@@ -76,6 +83,9 @@ final class JobArguments {
   Job job() throws IOException {
     if (inputs.isEmpty()) {
       throw new IllegalArgumentException("Give a table and at least one input. See --help");
+    }
+    if (maxBadRows != null && maxBadRows < 0) {
+      throw new IllegalArgumentException("--max-bad-rows cannot be negative");
     }
     Map<String, String> all = StreamProperties.ofNewTable(properties, key, buckets);
     String columns =
@@ -92,6 +102,7 @@ final class JobArguments {
         all,
         parts,
         expectedRows,
+        maxBadRows,
         load.load(),
         !noSplit,
         text.settings());

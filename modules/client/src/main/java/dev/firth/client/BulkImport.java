@@ -1,7 +1,9 @@
 package dev.firth.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.wire.BadRow;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -26,8 +28,21 @@ public final class BulkImport {
    *
    * @param location the folder that this attempt alone writes into, without a final slash
    * @param input what the plan pinned for the part; a missing node if it pinned nothing
+   * @param maxBadRows how many rows the whole import may set aside
+   * @param inputChecksum tells an amended input from the plan's. The report gives it back.
    */
-  public record Attempt(int part, String id, String location, JsonNode input) {}
+  public record Attempt(
+      int part,
+      String id,
+      String location,
+      JsonNode input,
+      long maxBadRows,
+      @Nullable Integer inputChecksum) {
+    /** An attempt at an import that has not been amended. */
+    public Attempt(int part, String id, String location, JsonNode input) {
+      this(part, id, location, input, 0, null);
+    }
+  }
 
   /** How many of a report's files have been checked, and how many of those copied. */
   public record Progress(int files, int checked, int copied) {}
@@ -54,6 +69,40 @@ public final class BulkImport {
     return call("GET", "/inputs", null).path("inputs");
   }
 
+  /** Pins other inputs, one for each part. Fails with CONFLICT if that of a won part differs. */
+  public ImportStatus amendInputs(List<? extends JsonNode> inputs) {
+    return new ImportStatus(call("POST", "/amend", Map.of("inputs", inputs)));
+  }
+
+  /** Lets the import commit with up to so many rows set aside, in all its parts together. */
+  public ImportStatus allowBadRows(long most) {
+    return new ImportStatus(call("POST", "/amend", Map.of("max_bad_rows", most)));
+  }
+
+  /**
+   * Keeps an attempt's bad rows. Its report must then count them: {@link PartReport#withBadRows}.
+   */
+  public void setAside(Attempt attempt, List<BadRow> rows) {
+    call(
+        "PUT",
+        "/parts/" + attempt.part() + "/bad-rows",
+        Map.of("attempt", attempt.id(), "rows", rows));
+  }
+
+  /** The rows that were set aside by the attempt that won a part. */
+  public List<BadRow> badRows(int part) {
+    List<BadRow> rows = new ArrayList<>();
+    for (JsonNode row : call("GET", "/parts/" + part + "/bad-rows", null).path("rows")) {
+      rows.add(
+          new BadRow(
+              row.path("file").asText(),
+              row.path("line").asLong(),
+              row.path("reason").asText(),
+              row.path("text").asText()));
+    }
+    return rows;
+  }
+
   /** Starts a new attempt. Fails with CONFLICT once the import is committed or aborted. */
   public Attempt attempt(int part) {
     JsonNode answer = call("POST", "/parts/" + part + "/attempts", null);
@@ -61,7 +110,9 @@ public final class BulkImport {
         part,
         answer.path("attempt").asText(),
         answer.path("location").asText(),
-        answer.path("input"));
+        answer.path("input"),
+        answer.path("max_bad_rows").asLong(),
+        answer.hasNonNull("input_checksum") ? answer.get("input_checksum").asInt() : null);
   }
 
   /**
@@ -156,8 +207,7 @@ public final class BulkImport {
     String target =
         path + "/parts/" + attempt.part() + below + "?wait_ms=" + REPORT_WAIT.toMillis();
     while (true) {
-      JsonNode answer =
-          api.call(method, target, report.body(attempt.id()), REPORT_WAIT.plus(TIMEOUT));
+      JsonNode answer = api.call(method, target, report.body(attempt), REPORT_WAIT.plus(TIMEOUT));
       if (!answer.has("copied")) {
         return answer;
       }

@@ -49,6 +49,17 @@ public record ImportStatus(JsonNode json) {
     return json.path("rows").asLong();
   }
 
+  /** How many rows the parts that have been won have set aside. */
+  public long badRows() {
+    return json.path("bad_rows").asLong();
+  }
+
+  public List<Integer> partsWithBadRows() {
+    List<Integer> parts = new ArrayList<>();
+    json.path("parts_with_bad_rows").forEach(part -> parts.add(part.asInt()));
+    return parts;
+  }
+
   /** How much of the work is done, from 0 to 1, with what workers say of the missing parts. */
   public double progress() {
     return json.path("progress").asDouble();

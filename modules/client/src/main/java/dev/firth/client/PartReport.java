@@ -47,8 +47,15 @@ public final class PartReport {
     return with("check_pages", false);
   }
 
-  Map<String, Object> body(String attempt) {
-    return with("attempt", attempt).fields;
+  /** Counts the rows that were given to {@link BulkImport#setAside}. */
+  public PartReport withBadRows(long count) {
+    return with("bad_rows", count);
+  }
+
+  Map<String, Object> body(BulkImport.Attempt attempt) {
+    PartReport named = with("attempt", attempt.id());
+    Integer input = attempt.inputChecksum();
+    return (input == null ? named : named.with("input_checksum", input)).fields;
   }
 
   private PartReport with(String field, Object value) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param schema of a new table: columns as in SQL, or Iceberg's JSON
  * @param partitionBy of a new table: fields such as {@code day(ts)}
  * @param properties of a new table
+ * @param maxBadRows how many rows may be set aside. If null, a resumed import keeps its number.
  * @param split whether a large file may be shared among parts and cores
  */
 public record Job(
@@ -25,6 +26,7 @@ public record Job(
     Map<String, String> properties,
     @Nullable Integer parts,
     @Nullable Long expectedRows,
+    @Nullable Long maxBadRows,
     Load load,
     boolean split,
     ReadOptions read) {}

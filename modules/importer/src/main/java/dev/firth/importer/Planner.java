@@ -8,10 +8,10 @@ import dev.firth.client.Catalog;
 import dev.firth.client.FirthClient;
 import dev.firth.client.ImportPlan;
 import dev.firth.client.ImportStatus;
+import dev.firth.importer.input.BadRows;
 import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.ObjectStores;
-import dev.firth.importer.input.Range;
 import dev.firth.importer.schema.Partitioning;
 import dev.firth.importer.schema.TypeText;
 import dev.firth.importer.text.ReadOptions;
@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -35,7 +36,6 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a job into an open import, or finds the one that an earlier run of the job made. A job
@@ -103,7 +103,7 @@ public final class Planner {
         && files.stream()
             .map(InputFile::uri)
             .collect(Collectors.toSet())
-            .containsAll(pinned(earlier).keySet());
+            .containsAll(new PinnedFiles(earlier).files().keySet());
   }
 
   /** An import that cannot be resumed leaves its place to the next number. */
@@ -131,7 +131,9 @@ public final class Planner {
 
   /** Aborts an earlier run if another import has loaded some of its files: it can never commit. */
   private boolean keepIfStillNew(BulkImport earlier, Job job) {
-    if (!new LoadedInputs(client, job.table(), List.copyOf(pinned(earlier).values())).anyLoaded()
+    if (!new LoadedInputs(
+                client, job.table(), List.copyOf(new PinnedFiles(earlier).files().values()))
+            .anyLoaded()
         || earlier.status().state() == ImportStatus.State.COMMITTED) {
       return true;
     }
@@ -166,7 +168,9 @@ public final class Planner {
     long bytes = files.stream().mapToLong(InputFile::size).sum();
     Optional<Schema> existing =
         unlessMissing(() -> SchemaParser.fromJson(client.catalog().schema(job.table())));
-    Readers readers = new Readers(inputs, job.read(), _ -> {});
+    Readers readers =
+        new Readers(inputs, job.read(), _ -> {})
+            .settingAside(new BadRows(requireNonNullElse(job.maxBadRows(), 0L)));
     Target target = target(job, existing, files, count, readers);
     ReadOptions read = target.inferred() ? job.read().forInferredColumns() : job.read();
     JobOptions options =
@@ -180,14 +184,31 @@ public final class Planner {
             target.units(),
             existing.map(Schema::schemaId).orElse(null),
             readers.spellings().inexact());
-    List<JsonNode> parts =
-        Parts.split(files, count, job.split()).stream()
-            .map(Json.MAPPER::<JsonNode>valueToTree)
-            .toList();
+    List<JsonNode> parts = new PinnedFiles(Parts.split(files, count, job.split())).json();
     ImportPlan plan = target.plan().withInputs(parts).withOptions(Json.MAPPER.valueToTree(options));
-    return client
-        .bulkImport(id)
-        .plan(job.expectedRows() == null ? plan : plan.withExpectedRows(job.expectedRows()));
+    return allowBadRows(
+        job,
+        client
+            .bulkImport(id)
+            .plan(job.expectedRows() == null ? plan : plan.withExpectedRows(job.expectedRows())));
+  }
+
+  /** The number is no part of the plan, so that a job that has stopped can be given one. */
+  private ImportStatus allowBadRows(Job job, ImportStatus status) {
+    if (job.maxBadRows() == null || status.state() != ImportStatus.State.OPEN) {
+      return status;
+    }
+    BulkImport bulk = client.bulkImport(status.id());
+    try {
+      return bulk.allowBadRows(job.maxBadRows());
+    } catch (FirthException e) {
+      // Another run of the job may have committed the import meanwhile.
+      ImportStatus now = e.code() == ErrorCode.CONFLICT ? bulk.status() : status;
+      if (now.state() != ImportStatus.State.COMMITTED) {
+        throw e;
+      }
+      return now;
+    }
   }
 
   private record Target(ImportPlan plan, Units units, boolean inferred) {}
@@ -258,50 +279,42 @@ public final class Planner {
           "Import %s was committed into a table that has since been dropped. Give a new --id, or none"
               .formatted(earlier.id()));
     }
-    String difference =
-        JobOptions.of(earlier).settings().equals(settings(job))
-            ? difference(client.bulkImport(earlier.id()), job, files)
-            : "Its table or its options differ";
-    if (difference != null) {
-      String remedy =
-          earlier.state() == ImportStatus.State.OPEN
-              ? "To start afresh, first run: firth import abort " + earlier.id()
-              : "To load only the files that the table has not had, give --new-files, or to replace its rows, --replace; with either, give a new --id or none. To add all of these inputs once more, give a new --id and --append";
-      throw new FirthException(
-          ErrorCode.CONFLICT,
-          "This is not the job that import %s planned. %s. %s"
-              .formatted(earlier.id(), difference, remedy));
+    if (!JobOptions.of(earlier).settings().equals(settings(job))) {
+      throw anotherJob(earlier, "Its table or its options differ");
+    }
+    BulkImport bulk = client.bulkImport(earlier.id());
+    PinnedFiles pinned = new PinnedFiles(bulk);
+    Set<Integer> missing =
+        earlier.state() == ImportStatus.State.OPEN ? Set.copyOf(earlier.missing()) : Set.of();
+    Optional<String> difference =
+        pinned.difference(files, missing, job.load().mode() == Load.Mode.NEW_FILES);
+    if (difference.isPresent()) {
+      throw anotherJob(earlier, difference.get());
+    }
+    List<InputFile> mended = pinned.changed(files);
+    if (!mended.isEmpty()) {
+      bulk.amendInputs(pinned.with(mended).json());
+      notes.accept(
+          "%d input(s) of missing parts have changed, and are read as they are now, starting with %s"
+              .formatted(mended.size(), mended.getFirst().uri()));
     }
     notes.accept(
         earlier.state() == ImportStatus.State.OPEN
             ? "Resuming import %s, which lacks %d of its %d parts"
                 .formatted(earlier.id(), earlier.missing().size(), earlier.parts())
             : "Import %s is already closed, and nothing is added".formatted(earlier.id()));
-    return earlier;
+    return allowBadRows(job, earlier);
   }
 
-  private static Map<String, InputFile> pinned(BulkImport earlier) {
-    Map<String, InputFile> pinned = new TreeMap<>();
-    Arrays.stream(Json.MAPPER.convertValue(earlier.inputs(), Range[][].class))
-        .flatMap(Arrays::stream)
-        .forEach(range -> pinned.put(range.file().uri(), range.file()));
-    return pinned;
-  }
-
-  /** The first way in which the files are not those that the plan pinned. */
-  private static @Nullable String difference(BulkImport earlier, Job job, List<InputFile> files) {
-    Map<String, InputFile> pinned = pinned(earlier);
-    boolean onlyNew = job.load().mode() == Load.Mode.NEW_FILES;
-    for (InputFile file : files) {
-      InputFile then = pinned.remove(file.uri());
-      if (then == null ? !onlyNew : !then.isStill(file)) {
-        return "Input " + file.uri() + (then == null ? " is new" : " has changed");
-      }
-    }
-    return pinned.keySet().stream()
-        .findFirst()
-        .map(uri -> "Input " + uri + " is gone")
-        .orElse(null);
+  private static FirthException anotherJob(ImportStatus earlier, String difference) {
+    String remedy =
+        earlier.state() == ImportStatus.State.OPEN
+            ? "To start afresh, first run: firth import abort " + earlier.id()
+            : "To load only the files that the table has not had, give --new-files, or to replace its rows, --replace; with either, give a new --id or none. To add all of these inputs once more, give a new --id and --append";
+    return new FirthException(
+        ErrorCode.CONFLICT,
+        "This is not the job that import %s planned. %s. %s"
+            .formatted(earlier.id(), difference, remedy));
   }
 
   private static String settings(Job job) {

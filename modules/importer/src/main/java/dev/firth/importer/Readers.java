@@ -1,5 +1,6 @@
 package dev.firth.importer;
 
+import dev.firth.importer.input.BadRows;
 import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.Range;
@@ -32,16 +33,26 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /** Reads files of any format, which is told by their content and not by their names. */
 record Readers(
-    Inputs inputs, ReadOptions options, NameSpellings spellings, Consumer<String> notes) {
+    Inputs inputs,
+    ReadOptions options,
+    NameSpellings spellings,
+    @Nullable BadRows badRows,
+    Consumer<String> notes) {
   private static final int SAMPLED_FILES = 16;
   private static final int TRIED_BYTES = 256 << 10;
   private static final List<String> NEVER_EMPTY = List.of(".parquet", ".gz");
 
   Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
-    this(inputs, options, NameSpellings.learning(), notes);
+    this(inputs, options, NameSpellings.learning(), null, notes);
+  }
+
+  /** Readers whose bad rows go there, in place of ending the reading. */
+  Readers settingAside(BadRows rows) {
+    return new Readers(inputs, options, spellings, rows, notes);
   }
 
   FileColumns columns(InputFile file) {
@@ -61,11 +72,12 @@ record Readers(
   }
 
   void readText(Range range, RowFeed feed) throws IOException {
-    new TextFile(inputs, range.file(), columns(range.file())).read(range, screened(feed), notes);
+    new TextFile(inputs, range.file(), columns(range.file()))
+        .read(range, screened(feed), badRows, notes);
   }
 
   void readParquet(ParquetSlice slice, RowFeed feed) throws IOException {
-    ParquetRows.read(slice, screened(feed));
+    ParquetRows.read(slice, screened(feed), badRows);
   }
 
   private RowFeed screened(RowFeed feed) {

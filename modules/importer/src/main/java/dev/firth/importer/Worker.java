@@ -5,10 +5,12 @@ import dev.firth.client.BulkImport;
 import dev.firth.client.BulkImport.Attempt;
 import dev.firth.client.FirthClient;
 import dev.firth.client.ImportStatus;
+import dev.firth.importer.input.BadRows;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.input.Range;
 import dev.firth.runtime.Json;
+import dev.firth.wire.BadRow;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
@@ -122,10 +124,18 @@ public final class Worker {
       throws IOException {
     try {
       Attempt attempt = bulk.attempt(part);
+      BadRows badRows = new BadRows(attempt.maxBadRows());
       Map<String, Map<String, JsonNode>> files;
       try (var writer =
               new PartWriter(
-                  attempt, spec, readers, options.units(), stores, memory, forPages, forOpenFiles);
+                  attempt,
+                  spec,
+                  readers.settingAside(badRows),
+                  options.units(),
+                  stores,
+                  memory,
+                  forPages,
+                  forOpenFiles);
           var _ = new HandIns(bulk, attempt, spec, writer.written())) {
         Parallel.each(
             pieces(attempt.input(), options.split()),
@@ -136,7 +146,11 @@ public final class Worker {
             });
         files = writer.finish();
       }
-      bulk.report(attempt, HandIns.reportOf(files, spec));
+      List<BadRow> aside = badRows.rows();
+      if (!aside.isEmpty()) {
+        bulk.setAside(attempt, aside);
+      }
+      bulk.report(attempt, HandIns.reportOf(files, spec).withBadRows(aside.size()));
     } catch (FirthException e) {
       // Others may have finished the whole import meanwhile, and its inputs may be gone.
       if (e.code() != ErrorCode.CONFLICT || bulk.status().state() != ImportStatus.State.COMMITTED) {

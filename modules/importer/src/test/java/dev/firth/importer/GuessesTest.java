@@ -99,7 +99,14 @@ class GuessesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"x,1/~~y,2/", "x,1/~~~~", "x,1/y,2~~/", "x,1/\"y~\",2/", "x,1/~~/y,2", "x,1/é~,2"})
+      strings = {
+        "x,1/~~y,2/",
+        "x,1/~~~~",
+        "x,1/y,2~~/",
+        "x,1/\"y~~\",2/",
+        "x,1/~~/y,2",
+        "x,1/é~~,2"
+      })
   void zeroBytesAreRefused(String rows) {
     String content = "a,b/" + rows;
     byte[] wide = ("\uFEFF" + spell(content)).getBytes(UTF_16LE);
@@ -109,6 +116,12 @@ class GuessesTest {
       assertThatThrownBy(() -> sample.piped("a string, b long"))
           .hasMessageContaining("line 3: it has zero bytes");
     }
+  }
+
+  @Test
+  void oneZeroWithinATextIsKept() throws IOException {
+    assertThat(sample("a/x/y~z", NONE).rows("a string"))
+        .isEqualTo(sample("{\"a\": \"x\"} {\"a\": \"y\\u0000z\"}", NONE).rows("a string"));
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.client.Catalog;
+import dev.firth.importer.input.BadRows;
 import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.ObjectStores;
@@ -23,6 +24,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -72,6 +74,25 @@ final class Sample {
     assertThat(gather(columns, feed -> grown.readers.read(grown.file, feed))).isEqualTo(rows);
     return rows;
   }
+
+  /** The good rows, and the bad ones as "line: reason: text". Both ways of reading must agree. */
+  Sorted sorted(String columns, long pieceBytes, int maxBadRows) throws IOException {
+    BadRows byRows = new BadRows(maxBadRows);
+    BadRows byColumns = new BadRows(maxBadRows);
+    byte[] rows = gather(columns, pieces(readers.settingAside(byRows), pieceBytes));
+    Sample grown =
+        new Sample(
+            folder,
+            grow(columns, pieces(readers.settingAside(byColumns), pieceBytes)),
+            ReadOptions.NONE);
+    assertThat(gather(columns, feed -> grown.readers.read(grown.file, feed))).isEqualTo(rows);
+    assertThat(byColumns.rows()).isEqualTo(byRows.rows());
+    return new Sorted(
+        ByteBuffer.wrap(rows),
+        byRows.rows().stream().map(r -> r.line() + ": " + r.reason() + ": " + r.text()).toList());
+  }
+
+  record Sorted(ByteBuffer good, List<String> bad) {}
 
   byte[] piped(String columns) throws IOException {
     try (InputStream pipe = Files.newInputStream(Path.of(file.uri()))) {

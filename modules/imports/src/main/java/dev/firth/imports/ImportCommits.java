@@ -38,11 +38,13 @@ final class ImportCommits {
   private final ImportTables tables;
   private final PartCheck check;
   private final LoadedFiles loaded;
+  private final Amendments amendments;
 
   /** A caller that gives up waiting and commits again joins its first call. */
   private final Map<Key, CompletableFuture<Target>> inFlight = new HashMap<>();
 
-  ImportCommits(ImportTables tables, PartCheck check, LoadedFiles loaded) {
+  ImportCommits(ImportTables tables, PartCheck check, LoadedFiles loaded, Amendments amendments) {
+    this.amendments = amendments;
     this.tables = tables;
     this.check = check;
     this.loaded = loaded;
@@ -67,7 +69,13 @@ final class ImportCommits {
     CompletableFuture<Target> started =
         Futures.both(
             check.requireWhole(open, progress),
-            loaded.of(open.plan()),
+            amendments
+                .read(open.plan())
+                .thenCompose(
+                    amendment -> {
+                      amendment.requireMetBy(progress);
+                      return loaded.of(open.plan(), amendment);
+                    }),
             (_, files) -> attempt(open, parts, files, options, ATTEMPTS));
     inFlight.put(key, started);
     return started.whenComplete((_, _) -> inFlight.remove(key));

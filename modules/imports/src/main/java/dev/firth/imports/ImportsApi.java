@@ -42,6 +42,8 @@ final class ImportsApi implements ApiHandler {
   private final Lifecycle lifecycle;
   private final Reports reports;
   private final Notes notes;
+  private final Amendments amendments;
+  private final BadRowLists badRows;
   private final Status status;
   private final Listing listing;
 
@@ -51,6 +53,8 @@ final class ImportsApi implements ApiHandler {
     this.records = records;
     this.lifecycle = lifecycle;
     this.reports = reports;
+    this.amendments = new Amendments(storage, records);
+    this.badRows = new BadRowLists(loop, storage, records);
     this.notes = new Notes(loop, storage);
     this.status = new Status(loop, notes);
     this.listing = new Listing(records, lifecycle, status);
@@ -79,6 +83,10 @@ final class ImportsApi implements ApiHandler {
       case "GET /*/inputs" -> onPlan(request, this::inputs);
       case "POST /*/loaded-files" -> loadedFiles(request);
       case "POST /*/commit" -> onPlan(request, p -> commit(p, commitOptions(p, request)));
+      case "POST /*/amend" -> onPlan(request, p -> amend(p, request));
+      case "PUT /*/parts/*/bad-rows" ->
+          onPlan(request, p -> putBadRows(p, p.part(path.get(2)), request));
+      case "GET /*/parts/*/bad-rows" -> onPlan(request, p -> badRows(p, p.part(path.get(2))));
       case "POST /*/abort" -> onPlan(request, this::abort);
       case "POST /*/parts/*/attempts" -> onPlan(request, p -> attempt(p, p.part(path.get(2))));
       case "PUT /*/parts/*/failure" ->
@@ -143,7 +151,7 @@ final class ImportsApi implements ApiHandler {
   }
 
   /** A misspelt {@code expected_rows} must not pass for an absent one. */
-  private static <T> T strictly(JsonNode body, Class<T> type) {
+  static <T> T strictly(JsonNode body, Class<T> type) {
     try {
       return Json.MAPPER
           .readerFor(type)
@@ -219,29 +227,60 @@ final class ImportsApi implements ApiHandler {
         .thenCompose(closed -> withProgress(closed.require(State.ABORTED)));
   }
 
+  private CompletableFuture<ObjectNode> amend(Plan plan, ApiRequest request) {
+    return loop.compute(() -> Amendments.parse(plan, request.body()))
+        .thenCompose(
+            change ->
+                Futures.both(
+                    lifecycle.standing(plan).thenApply(now -> now.require(State.OPEN)),
+                    records.progress(plan),
+                    (open, progress) ->
+                        amendments
+                            .apply(progress, change)
+                            .thenApply(_ -> Status.full(open, progress))));
+  }
+
+  private CompletableFuture<ObjectNode> putBadRows(Plan plan, int part, ApiRequest request) {
+    return Futures.both(
+            loop.compute(() -> BadRowLists.parse(request.body())),
+            lifecycle.standing(plan),
+            (given, now) -> badRows.put(now.require(State.OPEN), part, given))
+        .thenApply(_ -> Json.MAPPER.createObjectNode());
+  }
+
+  private CompletableFuture<ObjectNode> badRows(Plan plan, int part) {
+    return lifecycle
+        .standing(plan)
+        .thenCompose(now -> badRows.get(now, part))
+        .thenApply(rows -> Json.MAPPER.createObjectNode().putPOJO("rows", rows));
+  }
+
   /** An attempt is only a name. Nothing is stored until it reports. */
   private CompletableFuture<ObjectNode> attempt(Plan plan, int part) {
-    PinnedInputs inputs = plan.inputs();
-    ObjectNode answer = Json.MAPPER.createObjectNode();
-    CompletableFuture<ObjectNode> withInput =
-        inputs == null
-            ? completedFuture(answer)
-            : records
-                .inputs(
-                    inputs,
-                    inputs.start(part),
-                    inputs.length(part),
-                    read -> inputs.isValue(part, read))
-                .thenApply(input -> answer.putRawValue("input", raw(input)));
     return lifecycle
         .standing(plan)
         .thenCombine(
-            withInput,
-            (now, _) -> {
+            amendments.read(plan).thenCompose(amendment -> task(plan, amendment, part)),
+            (now, answer) -> {
               String attempt = loop.nonce();
               String folder = now.require(State.OPEN).partFolder(part) + attempt;
               return answer.put("attempt", attempt).put("location", storage.uri(folder));
             });
+  }
+
+  /** What an attempt is to read, and how many rows it may set aside. */
+  private CompletableFuture<ObjectNode> task(Plan plan, Amendment amendment, int part) {
+    PinnedInputs inputs = amendment.inputsOf(plan);
+    ObjectNode answer = Json.MAPPER.createObjectNode().put("max_bad_rows", amendment.maxBadRows());
+    if (amendment.inputs() != null) {
+      answer.put("input_checksum", amendment.inputs().checksum(part));
+    }
+    return inputs == null
+        ? completedFuture(answer)
+        : records
+            .inputs(
+                inputs, inputs.start(part), inputs.length(part), read -> inputs.isValue(part, read))
+            .thenApply(input -> answer.putRawValue("input", raw(input)));
   }
 
   /** Takes a part's report or, unless it is {@code whole}, some of its files ahead of that. */
@@ -261,7 +300,9 @@ final class ImportsApi implements ApiHandler {
                           lifecycle.standing(plan),
                           (report, now) ->
                               whole
-                                  ? reports.accept(now, part, report, patience)
+                                  ? badRows
+                                      .requireKept(now, part, report)
+                                      .thenCompose(_ -> reports.accept(now, part, report, patience))
                                   : reports.handIn(now, part, report, patience)));
             })
         .thenApply(
@@ -277,7 +318,10 @@ final class ImportsApi implements ApiHandler {
   }
 
   private CompletableFuture<ObjectNode> inputs(Plan plan) {
-    PinnedInputs inputs = plan.inputs();
+    return amendments.read(plan).thenCompose(amendment -> inputs(amendment.inputsOf(plan)));
+  }
+
+  private CompletableFuture<ObjectNode> inputs(@Nullable PinnedInputs inputs) {
     ObjectNode answer = Json.MAPPER.createObjectNode();
     return inputs == null
         ? completedFuture(answer.putNull("inputs"))

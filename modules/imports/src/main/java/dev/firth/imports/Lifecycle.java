@@ -50,7 +50,8 @@ final class Lifecycle {
 
   Lifecycle(Loop loop, Storage storage, Records records, ImportTables tables) {
     this.loaded = new LoadedFiles(loop, storage, records, tables, this::find);
-    this.commits = new ImportCommits(tables, new PartCheck(storage), loaded);
+    this.commits =
+        new ImportCommits(tables, new PartCheck(storage), loaded, new Amendments(storage, records));
     this.loop = loop;
     this.records = records;
     this.tables = tables;

@@ -75,8 +75,8 @@ final class LoadedFiles {
   /**
    * What a plan loads: its files, and its fingerprint. With neither, its inputs count as a file.
    */
-  CompletableFuture<List<SourceFile>> of(Plan plan) {
-    PinnedInputs inputs = plan.inputs();
+  CompletableFuture<List<SourceFile>> of(Plan plan, Amendment amendment) {
+    PinnedInputs inputs = amendment.inputsOf(plan);
     CompletableFuture<List<SourceFile>> named =
         inputs == null
             ? completedFuture(List.of())
@@ -219,7 +219,7 @@ final class LoadedFiles {
             found ->
                 found
                     .filter(now -> now.is(State.COMMITTED))
-                    .map(now -> of(now.plan()))
+                    .map(now -> of(now.plan(), Amendment.NONE))
                     .orElseGet(() -> completedFuture(List.of())));
   }
 

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     It is null in earlier releases, whose manifests name the workers' own files.
  * @param files how many of the reported files have rows; the others are left out
  * @param manifest null when no file has rows
+ * @param badRows how many rows it set aside
+ * @param inputChecksum of the amended input that it read; null for the plan's own
  */
 record PartRecord(
     int format,
@@ -28,7 +30,9 @@ record PartRecord(
     @Nullable String copies,
     int files,
     long rows,
-    @Nullable Part manifest)
+    @Nullable Part manifest,
+    long badRows,
+    @Nullable Integer inputChecksum)
     implements Versioned {
 
   /**

@@ -7,6 +7,7 @@ import dev.firth.wire.FirthException;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,11 @@ record PinnedInputs(String digest, List<Integer> commas, @Nullable List<Integer>
   /** Whether these are the bytes of a part's value, as far as the plan can tell. */
   boolean isValue(int part, byte[] read) {
     return checksums == null || checksums.get(part) == checksum(read);
+  }
+
+  /** Only if it has checksums. */
+  int checksum(int part) {
+    return Objects.requireNonNull(checksums).get(part);
   }
 
   boolean isWhole(byte[] read) {

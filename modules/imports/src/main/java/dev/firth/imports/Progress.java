@@ -4,6 +4,7 @@ import dev.firth.tables.ImportTables.Part;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.ToLongFunction;
@@ -21,6 +22,13 @@ record Progress(Plan plan, SortedMap<Integer, PartRecord> parts, List<Long> wonM
     return IntStream.range(0, plan.request().parts())
         .filter(part -> !parts.containsKey(part))
         .boxed()
+        .toList();
+  }
+
+  List<Integer> withBadRows() {
+    return parts.entrySet().stream()
+        .filter(part -> part.getValue().badRows() > 0)
+        .map(Map.Entry::getKey)
         .toList();
   }
 

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param schemaId the schema that the files were written for, if not the current one
  * @param checkPages false if the worker has encoded or decoded every page itself, and vouches for
  *     it
+ * @param badRows how many rows the attempt has set aside
+ * @param inputChecksum as the attempt's answer gave it; null for the plan's own input
  */
 record Report(
     String attempt,
@@ -30,7 +32,9 @@ record Report(
     Map<String, Map<String, JsonNode>> partitions,
     @Nullable Long expectedRows,
     @Nullable Integer schemaId,
-    @Nullable Boolean checkPages) {
+    @Nullable Boolean checkPages,
+    long badRows,
+    @Nullable Integer inputChecksum) {
   static final int MAX_FILES = 10_000;
 
   private static final Pattern ATTEMPT = Pattern.compile("[0-9a-f]{16}");
@@ -46,12 +50,26 @@ record Report(
     partitions = requireNonNullElse(partitions, Map.of());
   }
 
-  /** Checks all that needs no store. The part's folder is given as a URI. */
-  void check(String partFolder) {
+  Report(
+      String attempt,
+      List<String> files,
+      Map<String, Map<String, JsonNode>> partitions,
+      @Nullable Long expectedRows,
+      @Nullable Integer schemaId,
+      @Nullable Boolean checkPages) {
+    this(attempt, files, partitions, expectedRows, schemaId, checkPages, 0, null);
+  }
+
+  static void checkAttempt(String attempt) {
     if (!ATTEMPT.matcher(attempt).matches()) {
       throw new FirthException(
           ErrorCode.INVALID, "'" + attempt + "' is not an attempt that a node gave out");
     }
+  }
+
+  /** Checks all that needs no store. The part's folder is given as a URI. */
+  void check(String partFolder) {
+    checkAttempt(attempt);
     if (files.size() > MAX_FILES) {
       throw new FirthException(
           ErrorCode.TOO_LARGE,

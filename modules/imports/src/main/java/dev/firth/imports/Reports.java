@@ -332,7 +332,9 @@ final class Reports {
                 Report.digest(copies),
                 names.size(),
                 rows(filled),
-                written));
+                written,
+                report.badRows(),
+                report.inputChecksum()));
   }
 
   private List<DataFile> moved(List<Checked> files, List<String> keys, PartitionSpec spec) {

@@ -55,6 +55,8 @@ final class Status {
         brief(now)
             .putPOJO("missing", progress.missing())
             .put("rows", progress.sum(PartRecord::rows))
+            .put("bad_rows", progress.sum(PartRecord::badRows))
+            .putPOJO("parts_with_bad_rows", progress.withBadRows())
             .put("files", progress.sum(PartRecord::files))
             .put("bytes", progress.sum(PartRecord::bytes))
             .put("expected_rows", request.expectedRows())

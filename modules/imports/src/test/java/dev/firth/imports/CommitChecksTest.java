@@ -289,6 +289,8 @@ class CommitChecksTest {
     List<String> inputs = Collections.nCopies(12, "x".repeat(1 << 20));
     node.ask("PUT night", Map.of("table", "fleet.history", "parts", 12, "inputs", inputs));
 
+    // Slow reads overlap, however far apart the calls reach them.
+    node.store.forwardReadMs = 5_000;
     var reads = Stream.generate(() -> node.start("GET night/inputs", "")).limit(4).toList();
     loop.advance(30_000);
 

@@ -34,6 +34,14 @@ final class BadLine extends RuntimeException {
     return "the text is not " + charset + ENCODING_HINT;
   }
 
+  long line() {
+    return line;
+  }
+
+  BadValue problem() {
+    return problem;
+  }
+
   FirthException in(String file, long linesBefore) {
     FirthException refusal = problem.in(file + ", line " + (linesBefore + line));
     return RowChecker.NOT_UTF8.equals(problem.getMessage())

@@ -55,18 +55,12 @@ final class CsvColumns {
   }
 
   private void addRows() throws IOException {
-    try {
-      for (int record = 0; record < batch.records(); record++) {
-        rows.beginRecord(batch.line(record));
-        for (int cell = batch.firstCell(record); cell < batch.firstCell(record + 1); cell++) {
-          rows.addField(batch.chars(cell), 0, batch.length(cell), batch.isQuoted(cell));
-        }
-        if (rows.isRow()) {
-          feed.add(rows);
-        }
+    for (int record = 0; record < batch.records(); record++) {
+      rows.beginRecord(batch.line(record));
+      for (int cell = batch.firstCell(record); cell < batch.firstCell(record + 1); cell++) {
+        rows.addField(batch.chars(cell), 0, batch.length(cell), batch.isQuoted(cell));
       }
-    } catch (BadValue bad) {
-      throw new BadLine(rows.line(), bad);
+      rows.addTo(feed);
     }
   }
 

@@ -63,7 +63,7 @@ final class CsvDialect implements Dialect {
       throw new BadLine(head.undecodableLine(), BadLine.notIn(head.charset()));
     }
     records.stream()
-        .filter(record -> record.getStartingLineNumber() <= lastHeaderLine && hasZeroByte(record))
+        .filter(record -> record.getStartingLineNumber() <= lastHeaderLine && hasHole(record))
         .findFirst()
         .ifPresent(
             record -> {
@@ -94,14 +94,16 @@ final class CsvDialect implements Dialect {
         .filter(record -> record.getStartingLineNumber() > lastHeaderLine);
   }
 
-  private static boolean hasZeroByte(CsvRecord record) {
-    return record.getFields().stream().anyMatch(cell -> cell.indexOf(0) >= 0);
+  private static boolean hasHole(CsvRecord record) {
+    return record.getFields().stream()
+        .anyMatch(
+            cell -> cell.indexOf(0) >= 0 && CsvRows.hasHole(cell.toCharArray(), 0, cell.length()));
   }
 
   /** A row that is torn or damaged is refused when it is read, and says nothing about types. */
   private List<CsvRecord> soundRows() {
     int needed = header == null ? width : header.width();
-    return sampledRows().filter(row -> row.getFieldCount() >= needed && !hasZeroByte(row)).toList();
+    return sampledRows().filter(row -> row.getFieldCount() >= needed && !hasHole(row)).toList();
   }
 
   @Override
@@ -173,6 +175,7 @@ final class CsvDialect implements Dialect {
     CellText text = CellText.of(head.charset(), syntax.delimiter());
     long headerLine = body.isFirst() ? lastHeaderLine : 0;
     CsvRows cells = cells(feed.row(), layout, text);
+    cells.setAsideInto(body.rejected());
     // The parser of padded cells gives copies, whose places in the text are not known.
     if (feed.takesColumns()
         && cells.isFlat()
@@ -186,9 +189,9 @@ final class CsvDialect implements Dialect {
     try (Reader content = text.reader(body.open())) {
       if (feed.mayRenew() || !body.canReopen()) {
         CsvReplay record = new CsvReplay();
-        naming(record::line, () -> readLive(content, record, cells, layout, text, feed));
+        naming(body, record::line, () -> readLive(content, record, cells, layout, text, feed));
       } else {
-        naming(cells::line, () -> readRows(content, cells, feed));
+        naming(body, cells::line, () -> readRows(content, cells, feed));
       }
     }
   }
@@ -219,7 +222,7 @@ final class CsvDialect implements Dialect {
     } catch (CsvParseException e) {
       // An earlier record may be bad too.
       columns.drain();
-      throw malformed(batch.line(), e);
+      rejectIfLast(body, malformed(batch.line(), e));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -228,9 +231,7 @@ final class CsvDialect implements Dialect {
 
   private void readRows(Reader content, CsvRows cells, RowFeed feed) throws IOException {
     for (CsvRows record : syntax.reader().build(cells, content)) {
-      if (record.isRow()) {
-        feed.add(record);
-      }
+      record.addTo(feed);
     }
   }
 
@@ -290,19 +291,28 @@ final class CsvDialect implements Dialect {
   }
 
   /** Gives the reading's failures their line. */
-  private void naming(LongSupplier line, Reading reading) throws IOException {
+  private void naming(Body body, LongSupplier line, Reading reading) throws IOException {
     try {
       reading.run();
     } catch (BadValue bad) {
       throw new BadLine(line.getAsLong(), bad);
     } catch (CsvParseException e) {
-      throw malformed(line.getAsLong(), e);
+      rejectIfLast(body, malformed(line.getAsLong(), e));
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CharacterCodingException) {
         throw BadLine.undecodable(line.getAsLong(), head.charset());
       }
       throw e.getCause();
     }
+  }
+
+  /** Nothing shows where a malformed record ends, unless it is a torn last line. */
+  private static void rejectIfLast(Body body, BadLine malformed) throws IOException {
+    RejectedLines rejected = body.rejected();
+    if (rejected == null || !body.isLast() || !rejected.isLast(malformed.line(), body)) {
+      throw malformed;
+    }
+    rejected.add(malformed, malformed.line());
   }
 
   private BadLine malformed(long line, CsvParseException e) {

@@ -1,5 +1,6 @@
 package dev.firth.importer.text;
 
+import dev.firth.importer.input.RowFeed;
 import dev.firth.rows.TextRows;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
@@ -71,7 +72,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   private int strayCell;
   private boolean blank;
   private boolean hasQuotedCell;
-  private boolean hasZeroByte;
+  private boolean holed;
   private RepeatedHeader header = RepeatedHeader.NEVER;
   private boolean likeHeader;
   private boolean plain;
@@ -81,6 +82,10 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   private long headerLine;
 
   private int wantedCells;
+  private @Nullable RejectedLines rejected;
+
+  /** Within the record's cells. They are counted only if bad rows are set aside. */
+  private int lineEnds;
 
   CsvRows(
       Field row,
@@ -187,13 +192,32 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     return size > 0;
   }
 
+  /** Adds the record if it is a row. A bad one is set aside if it may be, and else thrown. */
+  void addTo(RowFeed feed) throws IOException {
+    try {
+      if (isRow()) {
+        feed.add(this);
+      }
+    } catch (BadValue bad) {
+      // Joined lines may be many good rows.
+      if (rejected == null || JoinedLines.REFUSAL.equals(bad.getMessage())) {
+        throw new BadLine(line, bad);
+      }
+      rejected.add(new BadLine(line, bad), line + lineEnds);
+    }
+  }
+
+  void setAsideInto(@Nullable RejectedLines lines) {
+    rejected = lines;
+  }
+
   boolean isRow() {
-    return line > headerLine && (!blank || hasZeroByte || (hasQuotedCell && cells >= width));
+    return line > headerLine && (!blank || holed || (hasQuotedCell && cells >= width));
   }
 
   @Override
   public void encode(RowParser unused, Bytes out) {
-    if (hasZeroByte) {
+    if (holed) {
       throw new BadValue(row, BadLine.ZERO_BYTES);
     } else if (joinedLines != null && joinedLines.couldBeRows(cells)) {
       throw new BadValue(row, JoinedLines.REFUSAL);
@@ -241,7 +265,8 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     strayCell = -1;
     blank = true;
     hasQuotedCell = false;
-    hasZeroByte = false;
+    holed = false;
+    lineEnds = 0;
     likeHeader = true;
     plain = !lacksRequiredColumn;
     problem = null;
@@ -259,6 +284,9 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     if (inQuotes && joinedLines != null) {
       joinedLines.addQuoted(cell, buffer, offset, offset + length);
     }
+    if (inQuotes && rejected != null) {
+      lineEnds += lineEnds(buffer, offset, offset + length);
+    }
     likeHeader = likeHeader && header.hasCell(cell, buffer, offset, offset + length);
     Field field = cell < wantedCells ? columns[cell] : null;
     if (field != null && literal && length > 0 && buffer[offset] > ' ') {
@@ -274,7 +302,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
 
   private void addUnusual(
       int cell, @Nullable Field field, char[] text, int from, int to, boolean quoted) {
-    hasZeroByte |= hasZero(text, from, to);
+    holed |= hasHole(text, from, to);
     if ((blank || field == null)
         && (!isSpace(text, from, to) || (quoted && width == 1 && field != null))) {
       blank = false;
@@ -303,7 +331,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   private void addValue(int cell, Field field, char[] text, int from, int to) {
     try {
       if (field.kind == Kind.STRING) {
-        hasZeroByte |= hasZero(text, from, to);
+        holed |= hasHole(text, from, to);
         plain &= cellText.write(field, text, from, to, values);
       } else if (!PlainValues.write(field, text, from, to - from, mark, values)) {
         addOtherForm(cell, field, text, from, to);
@@ -319,7 +347,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   }
 
   private void addOtherForm(int cell, Field field, char[] text, int from, int to) {
-    hasZeroByte |= hasZero(text, from, to);
+    holed |= hasHole(text, from, to);
     if (!(Spelling.isDated(field.type) && dates.write(field, text, from, to, values))) {
       addRespelled(cell, field, cellText.string(field, text, from, to));
     }
@@ -357,10 +385,19 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     }
   }
 
-  private static boolean hasZero(char[] text, int from, int to) {
-    int signs = 0;
+  private static int lineEnds(char[] text, int from, int to) {
+    int count = 0;
     for (int i = from; i < to; i++) {
-      signs |= text[i] - 1;
+      count += text[i] == '\r' || (text[i] == '\n' && (i == from || text[i - 1] != '\r')) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Whether a cell starts with a zero byte, or has a run of them. One within a text is text. */
+  static boolean hasHole(char[] text, int from, int to) {
+    int signs = from < to ? text[from] - 1 : 0;
+    for (int i = from + 1; i < to; i++) {
+      signs |= (text[i - 1] | text[i]) - 1;
     }
     return signs < 0;
   }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import org.apache.iceberg.types.Type;
+import org.jspecify.annotations.Nullable;
 
 /** The form of one text, as judged from its head. Its methods throw {@link BadLine}. */
 interface Dialect {
@@ -16,6 +17,16 @@ interface Dialect {
     boolean isFirst();
 
     boolean canReopen();
+
+    /** Where bad rows go, or null if the first ends the reading. */
+    default @Nullable RejectedLines rejected() {
+      return null;
+    }
+
+    /** Whether the run ends where the text does. */
+    default boolean isLast() {
+      return true;
+    }
   }
 
   static Dialect of(TextHead head, FileColumns file) {

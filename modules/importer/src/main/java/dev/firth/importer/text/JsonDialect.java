@@ -3,6 +3,7 @@ package dev.firth.importer.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -14,8 +15,10 @@ import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.text.RowParser;
 import dev.firth.rows.text.Utf8JsonParser;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.StringWriter;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,10 +79,16 @@ final class JsonDialect implements Dialect {
     long before = feed.count();
     Spelling spelling = spelling(feed.row());
     // As it stands, the string "12.000" is twelve.
-    if (body.canReopen()
-        && file.folders().isEmpty()
-        && options.skipColumns().isEmpty()
-        && spelling.mark() == ReadOptions.DecimalMark.POINT) {
+    boolean mayStand =
+        file.folders().isEmpty()
+            && options.skipColumns().isEmpty()
+            && spelling.mark() == ReadOptions.DecimalMark.POINT;
+    RejectedLines rejected = body.rejected();
+    if (rejected != null) {
+      readApart(body, feed, mayStand, respeller(spelling), rejected);
+      return;
+    }
+    if (body.canReopen() && mayStand) {
       try {
         eachRow(open(body), json -> feed.add((parser, _) -> parser.object(json)));
         return;
@@ -100,6 +109,85 @@ final class JsonDialect implements Dialect {
             add(json, respeller, feed);
           }
         });
+  }
+
+  /** Gives each row's text a parser of its own, so that reading can go on after a bad one. */
+  private void readApart(
+      Body body, RowFeed feed, boolean mayStand, JsonRespeller respeller, RejectedLines rejected)
+      throws IOException {
+    RowAction adding = json -> add(textOf(json), mayStand, respeller, feed);
+    if (!hasRowsOnLines()) {
+      eachRow(
+          open(body),
+          json -> {
+            long line = json.currentTokenLocation().getLineNr();
+            String row = textOf(json);
+            try {
+              add(row, mayStand, respeller, feed);
+            } catch (BadValue bad) {
+              rejected.add(new BadLine(line, bad), row);
+            }
+          });
+      return;
+    }
+    CellText text = CellText.of(head.charset(), ',');
+    long number = 0;
+    try (BufferedReader lines = new BufferedReader(text.reader(body.open()))) {
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        number++;
+        try {
+          eachRow(
+              JSON.createParser(text.string(feed.row(), line.toCharArray(), 0, line.length())),
+              adding);
+        } catch (BadValue bad) {
+          rejected.add(new BadLine(number, bad), number);
+        } catch (BadLine bad) {
+          rejected.add(new BadLine(number, bad.problem()), number);
+        }
+      }
+    } catch (CharacterCodingException _) {
+      throw BadLine.undecodable(number + 1, head.charset());
+    }
+  }
+
+  /** The first line may be the torn one. */
+  private boolean hasRowsOnLines() {
+    List<String> first = head.sample().lines().filter(line -> !line.isBlank()).limit(2).toList();
+    return first.stream().allMatch(line -> line.startsWith("{"))
+        ? first.stream().anyMatch(line -> line.stripTrailing().endsWith("}"))
+        : splitsAtLines();
+  }
+
+  private static void add(String row, boolean mayStand, JsonRespeller respeller, RowFeed feed)
+      throws IOException {
+    if (mayStand) {
+      try (JsonParser json = JSON.createParser(row)) {
+        json.nextToken();
+        feed.add((parser, _) -> parser.object(json));
+        return;
+      } catch (BadValue _) {
+        // It is either mended below, or refused again.
+      }
+    }
+    try (JsonParser json = JSON.createParser(row)) {
+      json.nextToken();
+      add(json, respeller, feed);
+    }
+  }
+
+  /** Reads the object at the parser's token. Its numbers keep their digits. */
+  private static String textOf(JsonParser json) throws IOException {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator out = JSON.createGenerator(text)) {
+      do {
+        if (json.currentToken().isNumeric()) {
+          out.writeNumber(json.getText());
+        } else {
+          out.copyCurrentEvent(json);
+        }
+      } while (!out.getOutputContext().inRoot() && json.nextToken() != null);
+    }
+    return text.toString();
   }
 
   private static void add(JsonParser row, JsonRespeller respeller, RowFeed feed)
@@ -165,8 +253,20 @@ final class JsonDialect implements Dialect {
   private void eachSampled(RowAction action) throws IOException {
     try {
       eachRow(JSON.createParser(head.sample()), action);
+    } catch (BadLine bad) {
+      if (hasRowsOnLines()) {
+        for (String line : head.sample().lines().skip(bad.line()).toList()) {
+          sampleLine(line, action);
+        }
+      }
+    }
+  }
+
+  private void sampleLine(String line, RowAction action) throws IOException {
+    try {
+      eachRow(JSON.createParser(line), action);
     } catch (BadLine _) {
-      // The rows before it are the sample.
+      // The other lines are the sample.
     }
   }
 

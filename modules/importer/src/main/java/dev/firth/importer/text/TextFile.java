@@ -2,6 +2,7 @@ package dev.firth.importer.text;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.firth.importer.input.BadRows;
 import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.Range;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.zip.ZipException;
 import org.apache.iceberg.types.Type;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A CSV or JSON file, perhaps in gzip, read by ranges.
@@ -65,8 +67,13 @@ public final class TextFile {
     }
   }
 
-  /** Reads the records that belong to a range. Over all of a file's ranges, each is read once. */
-  public void read(Range range, RowFeed feed, Consumer<String> notes) throws IOException {
+  /**
+   * Reads the records that belong to a range. Over all of a file's ranges, each is read once.
+   *
+   * @param badRows null if the caller cannot set any aside
+   */
+  public void read(Range range, RowFeed feed, @Nullable BadRows badRows, Consumer<String> notes)
+      throws IOException {
     long from = boundary(range.start());
     long to = boundary(range.end());
     if (from > to) {
@@ -80,14 +87,25 @@ public final class TextFile {
         dialect.checkEnd(head.sample());
       }
     }
-    try (Records records = new Records(new Range(file, from, to))) {
+    RejectedLines rejected =
+        badRows != null && badRows.takesAny() ? new RejectedLines(badRows, head.charset()) : null;
+    try (Records records = new Records(new Range(file, from, to), rejected)) {
       dialect.read(records, feed);
       if (to == file.size() && !head.whole()) {
         dialect.checkEnd(records.content.tail(head.charset()));
       }
+      if (rejected != null && !rejected.isEmpty()) {
+        rejected.handOver(file.uri(), linesBefore(from), records);
+      }
     } catch (BadLine bad) {
       FirthException refusal = bad.in(file.uri(), linesBefore(from));
-      throw new FirthException(ErrorCode.INVALID, refusal.getMessage() + advice(refusal, from, to));
+      String message = String.valueOf(refusal.getMessage());
+      // A refusal that names an option is about the whole file.
+      String aside =
+          badRows != null && (badRows.takesAny() || !message.contains(" --"))
+              ? badRows.advice()
+              : "";
+      throw new FirthException(ErrorCode.INVALID, message + advice(refusal, from, to) + aside);
     } catch (ZipException | EOFException e) {
       throw corrupt(file.uri(), e);
     }
@@ -173,11 +191,23 @@ public final class TextFile {
 
   private final class Records implements Dialect.Body, Closeable {
     private final Range range;
+    private final @Nullable RejectedLines rejected;
     private InputStream stored = InputStream.nullInputStream();
     private TailStream content = new TailStream(stored);
 
-    Records(Range range) {
+    Records(Range range, @Nullable RejectedLines rejected) {
       this.range = range;
+      this.rejected = rejected;
+    }
+
+    @Override
+    public @Nullable RejectedLines rejected() {
+      return rejected;
+    }
+
+    @Override
+    public boolean isLast() {
+      return range.end() == file.size();
     }
 
     @Override

@@ -149,7 +149,7 @@ final class ParquetSample {
   long convertRows(String columns) throws IOException {
     PartitionSpec spec = spec(columns);
     RowFeed feed = new RowFeed(RowSchema.unkeyed(spec.schema(), spec), 1 << 20, _ -> {});
-    ParquetRows.read(slice(), feed);
+    ParquetRows.read(slice(), feed, null);
     return feed.count();
   }
 

@@ -1,0 +1,101 @@
+package dev.firth.imports;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.SharedReads;
+import dev.firth.store.Blob;
+import dev.firth.store.Storage;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and changes imports' amendments. They are never remembered, as any node may change one. */
+final class Amendments {
+  private static final String AMENDMENTS = "imports/amendments/";
+
+  /** What a caller wants changed. What is null stays as it is. */
+  record Change(PinnedInputs.@Nullable Encoded inputs, @Nullable Long maxBadRows) {}
+
+  private record Body(JsonNode inputs, @Nullable Long maxBadRows) {}
+
+  private final Storage storage;
+  private final Records records;
+
+  /** All of a job's workers ask at once. */
+  private final SharedReads<String, Amendment> reads;
+
+  Amendments(Storage storage, Records records) {
+    this.storage = storage;
+    this.records = records;
+    this.reads =
+        new SharedReads<>(nonce -> storage.find(AMENDMENTS + nonce).thenApply(Amendments::orNone));
+  }
+
+  static Change parse(Plan plan, byte[] bytes) {
+    Body body = ImportsApi.strictly(Json.readRequest(bytes, ObjectNode.class), Body.class);
+    if (body.maxBadRows() != null && body.maxBadRows() < 0) {
+      throw new FirthException(ErrorCode.INVALID, "'max_bad_rows' cannot be negative");
+    } else if (body.inputs() == null || body.inputs().isNull()) {
+      return new Change(null, body.maxBadRows());
+    } else if (plan.inputs() == null || plan.inputs().checksums() == null) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          "The plan of import " + plan.id() + " has no inputs that can be amended");
+    }
+    return new Change(
+        PinnedInputs.encode(body.inputs(), plan.request().parts()), body.maxBadRows());
+  }
+
+  CompletableFuture<Amendment> read(Plan plan) {
+    return reads.read(plan.nonce());
+  }
+
+  /** Refuses another input for a part that has been won. */
+  CompletableFuture<Void> apply(Progress progress, Change change) {
+    String key = AMENDMENTS + progress.plan().nonce();
+    PinnedInputs.Encoded inputs = change.inputs();
+    return storage
+        .find(key)
+        .thenCompose(
+            stored -> {
+              Amendment before = orNone(stored);
+              Amendment after =
+                  new Amendment(
+                      Versioned.FORMAT,
+                      inputs == null ? before.inputs() : inputs.pinned(),
+                      requireNonNullElse(change.maxBadRows(), before.maxBadRows()));
+              if (after.equals(before)) {
+                return Futures.done();
+              }
+              Optional<Integer> won = after.outdatedPart(progress);
+              if (won.isPresent()) {
+                throw new FirthException(
+                    ErrorCode.CONFLICT,
+                    "Part %d of import %s has been done from another input. Abort the import"
+                        .formatted(won.get(), progress.plan().id()));
+              }
+              return (inputs == null ? Futures.done() : records.putInputs(inputs))
+                  .thenCompose(
+                      _ ->
+                          storage.swap(key, stored.map(Blob::etag).orElse(null), Json.write(after)))
+                  .thenAccept(swap -> requireStored(after, swap.current()));
+            });
+  }
+
+  private static void requireStored(Amendment wanted, Optional<Blob> stored) {
+    if (!orNone(stored).equals(wanted)) {
+      throw new FirthException(
+          ErrorCode.UNAVAILABLE, "Another call has amended the import meanwhile. Ask again");
+    }
+  }
+
+  private static Amendment orNone(Optional<Blob> stored) {
+    return stored.map(blob -> Versioned.parse(blob, Amendment.class)).orElse(Amendment.NONE);
+  }
+}
