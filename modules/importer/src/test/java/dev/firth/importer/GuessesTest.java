@@ -161,6 +161,8 @@ class GuessesTest {
     }
     assertThatThrownBy(() -> sample("x/y/a,b/1,z", two).rows(columns))
         .hasMessageContaining("line 4, column 'b'");
+    assertThatThrownBy(() -> sample("# run 7//{\"a\": 1}", NONE).inferred())
+        .hasMessageContaining("JSON has no comments or fences. Give --skip-lines 2");
     assertThatThrownBy(() -> sample("x/", two).rows(columns)).hasMessageContaining("fewer lines");
   }
 

@@ -30,6 +30,7 @@ interface Dialect {
   }
 
   static Dialect of(TextHead head, FileColumns file) {
+    head.requireNoJsonUnderComments();
     return head.isJson() ? new JsonDialect(head, file) : new CsvDialect(head, file);
   }
 

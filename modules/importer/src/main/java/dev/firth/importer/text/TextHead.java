@@ -43,6 +43,7 @@ record TextHead(
 
   private static final String NO_KNOWN_FORMAT = " is not Parquet, CSV or JSON. ";
   private static final String MARK = "\uFEFF";
+  private static final Pattern NOT_YET_DATA = Pattern.compile("\\s*((#|//|```).*)?");
   private static final Pattern LINE = Pattern.compile("[^\r\n]*(\r\n?|\n|$)");
 
   private static final Pattern JSON_START =
@@ -119,6 +120,18 @@ record TextHead(
     return charset.newDecoder().decode(bytes, decoded, false).isError()
         ? linesBefore + (decoded.flip() + "?").lines().count()
         : Long.MAX_VALUE;
+  }
+
+  /** Read as CSV, such a text would be refused for some other reason. */
+  void requireNoJsonUnderComments() {
+    List<String> above = sample.lines().takeWhile(NOT_YET_DATA.asMatchPredicate()).toList();
+    String next = sample.lines().skip(above.size()).findFirst().orElse("");
+    if (next.startsWith("{\"") && !isJson()) {
+      throw new BadLine(
+          1,
+          "JSON has no comments or fences. Give --skip-lines %d to leave these out"
+              .formatted(above.size()));
+    }
   }
 
   /** JSON starts with an object or an array. A CSV header may start with a name in brackets. */
