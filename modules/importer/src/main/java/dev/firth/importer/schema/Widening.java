@@ -135,20 +135,24 @@ public final class Widening {
       this.nanosAsLongs = nanosAsLongs;
     }
 
+    private int nextId() {
+      return ++lastId;
+    }
+
     Type type(Type type) {
       return switch (type) {
         case Types.StructType struct when !struct.fields().isEmpty() -> {
           requireDistinctInAnyCase(names(struct));
           yield Types.StructType.of(
               struct.fields().stream()
-                  .map(f -> NestedField.optional(++lastId, f.name(), type(f.type())))
+                  .map(f -> NestedField.optional(nextId(), f.name(), type(f.type())))
                   .toList());
         }
         case Types.StructType _ -> type(map(Types.StringType.get(), NOTHING));
-        case Types.ListType list -> Types.ListType.ofOptional(++lastId, type(list.elementType()));
+        case Types.ListType list -> Types.ListType.ofOptional(nextId(), type(list.elementType()));
         case Types.MapType map ->
             Types.MapType.ofOptional(
-                ++lastId, ++lastId, type(map.keyType()), type(map.valueType()));
+                nextId(), nextId(), type(map.keyType()), type(map.valueType()));
         case Types.DecimalType _ when isLargeLong(type) -> Types.LongType.get();
         case Types.TimestampNanoType _ -> nanosAsLongs ? Types.LongType.get() : micros(type);
         default -> type.equals(NOTHING) ? Types.StringType.get() : type;

@@ -66,7 +66,7 @@ record Moment(LocalDate date, @Nullable LocalTime time, @Nullable ZoneOffset off
 
   /** Whether the time is finer than a microsecond. */
   static boolean hasNanos(LocalTime time) {
-    return time.getNano() % 1000 != 0;
+    return time.toNanoOfDay() % 1000 != 0;
   }
 
   /** Throws {@link ArithmeticException} outside the years 1677 to 2262. */
