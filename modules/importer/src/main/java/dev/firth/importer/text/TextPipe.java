@@ -78,7 +78,7 @@ public final class TextPipe {
     Long firstLineAtNs = null;
     // Nothing can be judged until a line has come after those that are left out.
     long awaitedLines =
-        Objects.requireNonNullElse(options.skipLines(), 0)
+        (long) Objects.requireNonNullElse(options.skipLines(), 0)
             + (options.noHeader() ? options.skipRows() : 0);
     while (sample.size() < TextHead.SAMPLE_BYTES) {
       ByteBuffer block = content.next(LULL);
