@@ -79,8 +79,8 @@ final class UnsteadyStore implements Store {
   public CompletableFuture<Optional<Blob>> getRange(String key, long offset, int length) {
     boolean pages = offset >= 0 && key.endsWith(".parquet");
     forwardReads += pages ? 1 : 0;
-    CompletableFuture<Void> wait =
-        pages && forwardReadMs > 0 ? loop.sleep(forwardReadMs) : Futures.done();
+    boolean slow = forwardReadMs > 0 && (pages || key.startsWith("imports/inputs/"));
+    CompletableFuture<Void> wait = slow ? loop.sleep(forwardReadMs) : Futures.done();
     return wait.thenCompose(_ -> read(key, () -> shared.getRange(key, offset, length)))
         .thenApply(this::counted);
   }
