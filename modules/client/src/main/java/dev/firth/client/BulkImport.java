@@ -1,9 +1,12 @@
 package dev.firth.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.wire.BadRow;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * and throw {@link dev.firth.wire.FirthException} when they are refused.
  */
 public final class BulkImport {
-  /** A report waits its turn behind the other workers' while the node reads their files. */
-  private static final Duration REPORT_TIMEOUT = Duration.ofMinutes(1);
+  /** After so long, a node answers a report with its progress, and is asked again. */
+  private static final Duration REPORT_WAIT = Duration.ofSeconds(10);
 
   /** A commit's work grows with the files that the table has had, and with those it replaces. */
   private static final Duration COMMIT_TIMEOUT = Duration.ofMinutes(1);
@@ -25,8 +28,24 @@ public final class BulkImport {
    *
    * @param location the folder that this attempt alone writes into, without a final slash
    * @param input what the plan pinned for the part; a missing node if it pinned nothing
+   * @param maxBadRows how many rows the whole import may set aside
+   * @param inputChecksum tells an amended input from the plan's. The report gives it back.
    */
-  public record Attempt(int part, String id, String location, JsonNode input) {}
+  public record Attempt(
+      int part,
+      String id,
+      String location,
+      JsonNode input,
+      long maxBadRows,
+      @Nullable Integer inputChecksum) {
+    /** An attempt at an import that has not been amended. */
+    public Attempt(int part, String id, String location, JsonNode input) {
+      this(part, id, location, input, 0, null);
+    }
+  }
+
+  /** How many of a report's files have been checked, and how many of those copied. */
+  public record Progress(int files, int checked, int copied) {}
 
   private final Api api;
   private final String path;
@@ -50,6 +69,40 @@ public final class BulkImport {
     return call("GET", "/inputs", null).path("inputs");
   }
 
+  /** Pins other inputs, one for each part. Fails with CONFLICT if that of a won part differs. */
+  public ImportStatus amendInputs(List<? extends JsonNode> inputs) {
+    return new ImportStatus(call("POST", "/amend", Map.of("inputs", inputs)));
+  }
+
+  /** Lets the import commit with up to so many rows set aside, in all its parts together. */
+  public ImportStatus allowBadRows(long most) {
+    return new ImportStatus(call("POST", "/amend", Map.of("max_bad_rows", most)));
+  }
+
+  /**
+   * Keeps an attempt's bad rows. Its report must then count them: {@link PartReport#withBadRows}.
+   */
+  public void setAside(Attempt attempt, List<BadRow> rows) {
+    call(
+        "PUT",
+        "/parts/" + attempt.part() + "/bad-rows",
+        Map.of("attempt", attempt.id(), "rows", rows));
+  }
+
+  /** The rows that were set aside by the attempt that won a part. */
+  public List<BadRow> badRows(int part) {
+    List<BadRow> rows = new ArrayList<>();
+    for (JsonNode row : call("GET", "/parts/" + part + "/bad-rows", null).path("rows")) {
+      rows.add(
+          new BadRow(
+              row.path("file").asText(),
+              row.path("line").asLong(),
+              row.path("reason").asText(),
+              row.path("text").asText()));
+    }
+    return rows;
+  }
+
   /** Starts a new attempt. Fails with CONFLICT once the import is committed or aborted. */
   public Attempt attempt(int part) {
     JsonNode answer = call("POST", "/parts/" + part + "/attempts", null);
@@ -57,11 +110,14 @@ public final class BulkImport {
         part,
         answer.path("attempt").asText(),
         answer.path("location").asText(),
-        answer.path("input"));
+        answer.path("input"),
+        answer.path("max_bad_rows").asLong(),
+        answer.hasNonNull("input_checksum") ? answer.get("input_checksum").asInt() : null);
   }
 
   /**
-   * Reports the Parquet files, by URI, that hold all of a part's rows.
+   * Reports the Parquet files, by URI, that hold all of a part's rows. It waits for as long as
+   * nodes are at work on them.
    *
    * @return false if another attempt has won the part. Nothing need be cleaned up.
    */
@@ -77,10 +133,20 @@ public final class BulkImport {
 
   /** As the first, with all that a report can say. */
   public boolean report(Attempt attempt, PartReport report) {
-    String part = path + "/parts/" + attempt.part();
-    return api.call("PUT", part, report.body(attempt.id()), REPORT_TIMEOUT)
-        .path("accepted")
-        .asBoolean();
+    return report(attempt, report, unheard -> {});
+  }
+
+  /** As the last, and tells how far the nodes are every ten seconds. */
+  public boolean report(Attempt attempt, PartReport report, Consumer<Progress> listener) {
+    return await("PUT", "", attempt, report, listener).path("accepted").asBoolean();
+  }
+
+  /**
+   * Has some of an attempt's files checked and copied while the others are still being written,
+   * which shortens the report. That must list them again, with the same settings.
+   */
+  public void handIn(Attempt attempt, PartReport some) {
+    await("POST", "/files", attempt, some, unheard -> {});
   }
 
   /**
@@ -130,6 +196,27 @@ public final class BulkImport {
 
   private ImportStatus commitWith(String query) {
     return new ImportStatus(api.call("POST", path + "/commit" + query, null, COMMIT_TIMEOUT));
+  }
+
+  private JsonNode await(
+      String method,
+      String below,
+      Attempt attempt,
+      PartReport report,
+      Consumer<Progress> listener) {
+    String target =
+        path + "/parts/" + attempt.part() + below + "?wait_ms=" + REPORT_WAIT.toMillis();
+    while (true) {
+      JsonNode answer = api.call(method, target, report.body(attempt), REPORT_WAIT.plus(TIMEOUT));
+      if (!answer.has("copied")) {
+        return answer;
+      }
+      listener.accept(
+          new Progress(
+              answer.path("files").asInt(),
+              answer.path("checked").asInt(),
+              answer.path("copied").asInt()));
+    }
   }
 
   private JsonNode call(String method, String below, @Nullable Object body) {

@@ -5,11 +5,12 @@ import dev.firth.client.BulkImport;
 import dev.firth.client.BulkImport.Attempt;
 import dev.firth.client.FirthClient;
 import dev.firth.client.ImportStatus;
-import dev.firth.client.PartReport;
+import dev.firth.importer.input.BadRows;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.input.Range;
 import dev.firth.runtime.Json;
+import dev.firth.wire.BadRow;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
@@ -123,10 +124,19 @@ public final class Worker {
       throws IOException {
     try {
       Attempt attempt = bulk.attempt(part);
+      BadRows badRows = new BadRows(attempt.maxBadRows());
       Map<String, Map<String, JsonNode>> files;
       try (var writer =
-          new PartWriter(
-              attempt, spec, readers, options.units(), stores, memory, forPages, forOpenFiles)) {
+              new PartWriter(
+                  attempt,
+                  spec,
+                  readers.settingAside(badRows),
+                  options.units(),
+                  stores,
+                  memory,
+                  forPages,
+                  forOpenFiles);
+          var _ = new HandIns(bulk, attempt, spec, writer.written())) {
         Parallel.each(
             pieces(attempt.input(), options.split()),
             PIECES_AT_ONCE,
@@ -136,12 +146,11 @@ public final class Worker {
             });
         files = writer.finish();
       }
-      bulk.report(
-          attempt,
-          PartReport.of(new ArrayList<>(files.keySet()))
-              .withPartitions(spec.fields().isEmpty() ? Map.of() : files)
-              .withSchemaId(spec.schema().schemaId())
-              .withoutPageCheck());
+      List<BadRow> aside = badRows.rows();
+      if (!aside.isEmpty()) {
+        bulk.setAside(attempt, aside);
+      }
+      bulk.report(attempt, HandIns.reportOf(files, spec).withBadRows(aside.size()));
     } catch (FirthException e) {
       // Others may have finished the whole import meanwhile, and its inputs may be gone.
       if (e.code() != ErrorCode.CONFLICT || bulk.status().state() != ImportStatus.State.COMMITTED) {

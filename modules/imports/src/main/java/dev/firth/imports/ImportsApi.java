@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.firth.imports.loaded.SourceFile;
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.Access.Scope;
@@ -41,6 +42,8 @@ final class ImportsApi implements ApiHandler {
   private final Lifecycle lifecycle;
   private final Reports reports;
   private final Notes notes;
+  private final Amendments amendments;
+  private final BadRowLists badRows;
   private final Status status;
   private final Listing listing;
 
@@ -50,6 +53,8 @@ final class ImportsApi implements ApiHandler {
     this.records = records;
     this.lifecycle = lifecycle;
     this.reports = reports;
+    this.amendments = new Amendments(storage, records);
+    this.badRows = new BadRowLists(loop, storage, records);
     this.notes = new Notes(loop, storage);
     this.status = new Status(loop, notes);
     this.listing = new Listing(records, lifecycle, status);
@@ -57,25 +62,33 @@ final class ImportsApi implements ApiHandler {
 
   @Override
   public CompletableFuture<ApiResponse> handle(ApiRequest request) {
-    return route(request).thenApply(answer -> ApiResponse.json(200, answer));
-  }
-
-  private CompletableFuture<? extends JsonNode> route(ApiRequest request) {
-    List<String> path = request.path();
-    List<String> shape = new ArrayList<>(path);
+    List<String> shape = new ArrayList<>(request.path());
     for (int i = 0; i < shape.size(); i += 2) {
       shape.set(i, "*");
     }
-    return switch (request.method() + " /" + String.join("/", shape)) {
+    String route = request.method() + " /" + String.join("/", shape);
+    return switch (route) {
+      case "PUT /*/parts/*" -> report(request, true);
+      case "POST /*/parts/*/files" -> report(request, false);
+      default -> route(route, request).thenApply(answer -> ApiResponse.json(200, answer));
+    };
+  }
+
+  private CompletableFuture<? extends JsonNode> route(String route, ApiRequest request) {
+    List<String> path = request.path();
+    return switch (route) {
       case "GET /" -> listing.list(request.access(), limit(request));
       case "PUT /*" -> open(request);
       case "GET /*" -> status(request);
       case "GET /*/inputs" -> onPlan(request, this::inputs);
       case "POST /*/loaded-files" -> loadedFiles(request);
       case "POST /*/commit" -> onPlan(request, p -> commit(p, commitOptions(p, request)));
+      case "POST /*/amend" -> onPlan(request, p -> amend(p, request));
+      case "PUT /*/parts/*/bad-rows" ->
+          onPlan(request, p -> putBadRows(p, p.part(path.get(2)), request));
+      case "GET /*/parts/*/bad-rows" -> onPlan(request, p -> badRows(p, p.part(path.get(2))));
       case "POST /*/abort" -> onPlan(request, this::abort);
       case "POST /*/parts/*/attempts" -> onPlan(request, p -> attempt(p, p.part(path.get(2))));
-      case "PUT /*/parts/*" -> onPlan(request, p -> notedReport(p, p.part(path.get(2)), request));
       case "PUT /*/parts/*/failure" ->
           onPlan(request, p -> failure(p, p.part(path.get(2)), request));
       case "PUT /*/workers/*" -> onPlan(request, p -> heartbeat(p, path.get(2), request));
@@ -86,8 +99,8 @@ final class ImportsApi implements ApiHandler {
     };
   }
 
-  private CompletableFuture<ObjectNode> onPlan(
-      ApiRequest request, Function<Plan, CompletableFuture<ObjectNode>> action) {
+  private <T> CompletableFuture<T> onPlan(
+      ApiRequest request, Function<Plan, CompletableFuture<T>> action) {
     request.access().requireAnywhere(Scope.IMPORT);
     return visiblePlan(request)
         .thenCompose(
@@ -138,7 +151,7 @@ final class ImportsApi implements ApiHandler {
   }
 
   /** A misspelt {@code expected_rows} must not pass for an absent one. */
-  private static <T> T strictly(JsonNode body, Class<T> type) {
+  static <T> T strictly(JsonNode body, Class<T> type) {
     try {
       return Json.MAPPER
           .readerFor(type)
@@ -190,10 +203,6 @@ final class ImportsApi implements ApiHandler {
         : lifecycle.commit(now, progress, options);
   }
 
-  private CompletableFuture<ObjectNode> notedReport(Plan plan, int part, ApiRequest request) {
-    return notes.noting(plan, part, ErrorCode.INVALID, () -> report(plan, part, request));
-  }
-
   private CompletableFuture<ObjectNode> heartbeat(Plan plan, String worker, ApiRequest request) {
     if (!ID.matcher(worker).matches()) {
       throw new FirthException(ErrorCode.INVALID, "A worker's name has the form of an import's ID");
@@ -218,41 +227,101 @@ final class ImportsApi implements ApiHandler {
         .thenCompose(closed -> withProgress(closed.require(State.ABORTED)));
   }
 
+  private CompletableFuture<ObjectNode> amend(Plan plan, ApiRequest request) {
+    return loop.compute(() -> Amendments.parse(plan, request.body()))
+        .thenCompose(
+            change ->
+                Futures.both(
+                    lifecycle.standing(plan).thenApply(now -> now.require(State.OPEN)),
+                    records.progress(plan),
+                    (open, progress) ->
+                        amendments
+                            .apply(progress, change)
+                            .thenApply(_ -> Status.full(open, progress))));
+  }
+
+  private CompletableFuture<ObjectNode> putBadRows(Plan plan, int part, ApiRequest request) {
+    return Futures.both(
+            loop.compute(() -> BadRowLists.parse(request.body())),
+            lifecycle.standing(plan),
+            (given, now) -> badRows.put(now.require(State.OPEN), part, given))
+        .thenApply(_ -> Json.MAPPER.createObjectNode());
+  }
+
+  private CompletableFuture<ObjectNode> badRows(Plan plan, int part) {
+    return lifecycle
+        .standing(plan)
+        .thenCompose(now -> badRows.get(now, part))
+        .thenApply(rows -> Json.MAPPER.createObjectNode().putPOJO("rows", rows));
+  }
+
   /** An attempt is only a name. Nothing is stored until it reports. */
   private CompletableFuture<ObjectNode> attempt(Plan plan, int part) {
-    PinnedInputs inputs = plan.inputs();
-    ObjectNode answer = Json.MAPPER.createObjectNode();
-    CompletableFuture<ObjectNode> withInput =
-        inputs == null
-            ? completedFuture(answer)
-            : records
-                .inputs(
-                    inputs,
-                    inputs.start(part),
-                    inputs.length(part),
-                    read -> inputs.isValue(part, read))
-                .thenApply(input -> answer.putRawValue("input", raw(input)));
     return lifecycle
         .standing(plan)
         .thenCombine(
-            withInput,
-            (now, _) -> {
+            amendments.read(plan).thenCompose(amendment -> task(plan, amendment, part)),
+            (now, answer) -> {
               String attempt = loop.nonce();
               String folder = now.require(State.OPEN).partFolder(part) + attempt;
               return answer.put("attempt", attempt).put("location", storage.uri(folder));
             });
   }
 
-  private CompletableFuture<ObjectNode> report(Plan plan, int part, ApiRequest request) {
-    return loop.compute(() -> Json.readRequest(request.body(), Report.class))
-        .thenCompose(
-            report ->
-                lifecycle.standing(plan).thenCompose(now -> reports.accept(now, part, report)))
-        .thenApply(accepted -> Json.MAPPER.createObjectNode().put("accepted", accepted));
+  /** What an attempt is to read, and how many rows it may set aside. */
+  private CompletableFuture<ObjectNode> task(Plan plan, Amendment amendment, int part) {
+    PinnedInputs inputs = amendment.inputsOf(plan);
+    ObjectNode answer = Json.MAPPER.createObjectNode().put("max_bad_rows", amendment.maxBadRows());
+    if (amendment.inputs() != null) {
+      answer.put("input_checksum", amendment.inputs().checksum(part));
+    }
+    return inputs == null
+        ? completedFuture(answer)
+        : records
+            .inputs(
+                inputs, inputs.start(part), inputs.length(part), read -> inputs.isValue(part, read))
+            .thenApply(input -> answer.putRawValue("input", raw(input)));
+  }
+
+  /** Takes a part's report or, unless it is {@code whole}, some of its files ahead of that. */
+  private CompletableFuture<ApiResponse> report(ApiRequest request, boolean whole) {
+    Reports.Patience patience = new Reports.Patience(waitMs(request), request.abandoned());
+    return onPlan(
+            request,
+            plan -> {
+              int part = plan.part(request.path().get(2));
+              return notes.noting(
+                  plan,
+                  part,
+                  ErrorCode.INVALID,
+                  () ->
+                      Futures.both(
+                          loop.compute(() -> Json.readRequest(request.body(), Report.class)),
+                          lifecycle.standing(plan),
+                          (report, now) ->
+                              whole
+                                  ? badRows
+                                      .requireKept(now, part, report)
+                                      .thenCompose(_ -> reports.accept(now, part, report, patience))
+                                  : reports.handIn(now, part, report, patience)));
+            })
+        .thenApply(
+            answer -> ApiResponse.json(answer instanceof Reports.Unfinished ? 202 : 200, answer));
+  }
+
+  private static @Nullable Long waitMs(ApiRequest request) {
+    String ms = request.query().get("wait_ms");
+    if (ms != null && !(ms.matches("[0-9]{1,5}") && Long.parseLong(ms) <= 60_000)) {
+      throw new FirthException(ErrorCode.INVALID, "'wait_ms' is a number from 0 to 60000");
+    }
+    return ms == null ? null : Long.valueOf(ms);
   }
 
   private CompletableFuture<ObjectNode> inputs(Plan plan) {
-    PinnedInputs inputs = plan.inputs();
+    return amendments.read(plan).thenCompose(amendment -> inputs(amendment.inputsOf(plan)));
+  }
+
+  private CompletableFuture<ObjectNode> inputs(@Nullable PinnedInputs inputs) {
     ObjectNode answer = Json.MAPPER.createObjectNode();
     return inputs == null
         ? completedFuture(answer.putNull("inputs"))

@@ -17,10 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param copies a {@link Report#digest digest} of the names of the copies that the manifest names.
  *     It is null in earlier releases, whose manifests name the workers' own files.
  * @param files how many of the reported files have rows; the others are left out
- * @param outline the sum of its files' outlines, which tells other rows of the same number; null in
- *     earlier releases
- * @param content the sum of the hashes of its values; null unless a node has read them all
  * @param manifest null when no file has rows
+ * @param badRows how many rows it set aside
+ * @param inputChecksum of the amended input that it read; null for the plan's own
  */
 record PartRecord(
     int format,
@@ -31,9 +30,9 @@ record PartRecord(
     @Nullable String copies,
     int files,
     long rows,
-    @Nullable Long outline,
-    @Nullable Long content,
-    @Nullable Part manifest)
+    @Nullable Part manifest,
+    long badRows,
+    @Nullable Integer inputChecksum)
     implements Versioned {
 
   /**
@@ -55,9 +54,9 @@ record PartRecord(
     return copies != null;
   }
 
-  /** How the names of a report's copies start, within the part's kept folder. */
-  static String copyPrefix(String attempt, String nonce) {
-    return attempt + "/" + nonce + "-";
+  /** How the names of an attempt's copies start, within the part's kept folder. */
+  static String copyPrefix(String attempt) {
+    return attempt + "/";
   }
 
   long bytes() {

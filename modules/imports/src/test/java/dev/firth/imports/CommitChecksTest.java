@@ -289,6 +289,8 @@ class CommitChecksTest {
     List<String> inputs = Collections.nCopies(12, "x".repeat(1 << 20));
     node.ask("PUT night", Map.of("table", "fleet.history", "parts", 12, "inputs", inputs));
 
+    // Slow reads overlap, however far apart the calls reach them.
+    node.store.forwardReadMs = 5_000;
     var reads = Stream.generate(() -> node.start("GET night/inputs", "")).limit(4).toList();
     loop.advance(30_000);
 
@@ -335,11 +337,12 @@ class CommitChecksTest {
   void aFileThatChangesBetweenItsCheckAndItsCopyIsRefused() {
     node.ask("PUT night", PLAN);
     ObjectNode report = upload("night", 0, 1);
-    CompletableFuture<Void> pause = node.store.holdWrites("tables/");
+    String key = report.at("/files/0").asText().substring(store.root().length());
+    String copies = key.replace("/_imports/", "/_imported/").replaceFirst("[^/]*$", "");
+    CompletableFuture<Void> pause = node.store.holdWrites(copies);
     CompletableFuture<JsonNode> answer = node.start("PUT night/parts/0", report);
     loop.advance(5_000);
 
-    String key = report.at("/files/0").asText().substring(store.root().length());
     store.put(key, parquet(1, "8")).join();
     pause.complete(null);
 

@@ -49,8 +49,19 @@ public interface Store {
   /** Lists, in key order, up to {@link #PAGE} objects under a prefix that sort after a key. */
   CompletableFuture<List<Listed>> list(String prefix, String after);
 
-  /** Deletes up to {@link #PAGE} keys. Missing keys are no error. */
+  /**
+   * Deletes up to {@link #PAGE} keys. Missing keys are no error. See {@link
+   * StoreException#keysLeft}.
+   */
   CompletableFuture<Void> delete(List<String> keys);
+
+  /**
+   * Makes conditional puts send their ETags without quotes, which Ceph's gateway needs. Answers
+   * false if that means nothing to this store.
+   */
+  default boolean unquoteEtags() {
+    return false;
+  }
 
   /** The URI that keys are relative to, such as {@code s3://bucket/prefix/}. */
   String root();

@@ -2,9 +2,11 @@ package dev.firth.store.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import dev.firth.runtime.Futures;
 import dev.firth.store.Blob;
+import dev.firth.store.CopyPlan;
 import dev.firth.store.Listed;
 import dev.firth.store.PutResult;
 import dev.firth.store.Store;
@@ -18,15 +20,17 @@ import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.utils.Md5Utils;
 
-/** A store that speaks the S3 protocol. It never repeats a request. */
+/** A store that speaks the S3 protocol. It repeats no request but for the parts of a copy. */
 public final class S3Store implements Store, AutoCloseable {
   private static final int THREADS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
@@ -35,15 +39,19 @@ public final class S3Store implements Store, AutoCloseable {
   /** Lists and deletes of a thousand keys take S3 seconds. */
   private static final long BULK_PATIENCE_MS = 12_000;
 
-  /** S3 copies up to 5 GiB at once. With this size, 10,000 parts hold 10 TB. */
-  private static final long COPY_PART_BYTES = 1L << 30;
-
   private final String root;
   private final String bucket;
   private final String bucketPath;
   private final String prefix;
+  private final Encryption encryption;
   private final Connections connections;
   private final Router router;
+
+  /** Copies hold their connections for seconds, and must leave the log its own. */
+  private final Connections copyConnections;
+
+  private final Router copyRouter;
+  private volatile boolean bareEtags;
   private @Nullable EventLoopGroup ownGroup;
 
   public S3Store(S3Settings settings) {
@@ -54,13 +62,14 @@ public final class S3Store implements Store, AutoCloseable {
   public S3Store(S3Settings settings, EventLoopGroup group) {
     prefix = settings.prefix();
     root = "s3://" + settings.bucket() + "/" + prefix;
+    encryption = settings.encryption();
     bucket = settings.bucket();
     bucketPath = settings.bucketPath();
     connections = new Connections(group);
-    router =
-        new Router(
-            settings.origin(),
-            new S3Caller(group, connections, settings.region(), settings.credentials()));
+    copyConnections = new Connections(group);
+    S3Caller caller = new S3Caller(group, connections, settings.region(), settings.credentials());
+    router = new Router(settings.origin(), caller);
+    copyRouter = new Router(settings.origin(), caller.over(copyConnections));
   }
 
   private S3Store(EventLoopGroup ownGroup, S3Settings settings) {
@@ -102,27 +111,31 @@ public final class S3Store implements Store, AutoCloseable {
   @Override
   public CompletableFuture<PutResult> putIf(String key, @Nullable String etag, ByteBuf body) {
     S3Request request = request(SdkHttpMethod.PUT, key);
-    request =
-        etag == null ? request.header("If-None-Match", "*") : request.header("If-Match", etag);
+    if (etag == null) {
+      request.header("If-None-Match", "*");
+    } else {
+      request.header("If-Match", bareEtags ? etag.replace("\"", "") : etag);
+    }
     return upload(key, request, body)
         .thenApply(reply -> Outcomes.conditionalPut(reply, etag != null))
         .exceptionallyCompose(
             error ->
                 Futures.cause(error) instanceof StoreException e && e.retry()
-                    ? completedFuture(new PutResult.Unknown(String.valueOf(e.getMessage())))
+                    ? completedFuture(PutResult.Unknown.after(e))
                     : CompletableFuture.failedFuture(error));
   }
 
   @Override
   public CompletableFuture<Boolean> copy(String from, String etag, long size, String to) {
-    return copy(from, etag, size, to, COPY_PART_BYTES);
+    return copy(from, etag, size, to, CopyPlan.of(size).partBytes());
   }
 
   /** As {@link #copy(String, String, long, String)}, in parts of up to this size. */
   public CompletableFuture<Boolean> copy(
       String from, String etag, long size, String to, long partBytes) {
-    return new Copy(router, bucketPath, bucket + "/" + prefix + from, etag, prefix + to)
-        .run(size, partBytes);
+    return new Copy(
+            copyRouter, encryption, bucketPath, bucket + "/" + prefix + from, etag, prefix + to)
+        .run(new CopyPlan(size, partBytes));
   }
 
   @Override
@@ -153,9 +166,15 @@ public final class S3Store implements Store, AutoCloseable {
             reply -> {
               List<Xml> errors = Outcomes.document(reply, "DeleteResult").all("Error");
               if (!errors.isEmpty()) {
-                throw Outcomes.failure(errors.getFirst());
+                throw partFailure(errors, keys);
               }
             });
+  }
+
+  @Override
+  public boolean unquoteEtags() {
+    bareEtags = true;
+    return true;
   }
 
   @Override
@@ -166,9 +185,22 @@ public final class S3Store implements Store, AutoCloseable {
   @Override
   public void close() {
     connections.close();
+    copyConnections.close();
     if (ownGroup != null) {
       ownGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     }
+  }
+
+  /** A failure that is final goes first. If a key is not understood, all count as failed. */
+  private StoreException partFailure(List<Xml> errors, List<String> keys) {
+    StoreException failure =
+        errors.stream()
+            .map(Outcomes::failure)
+            .min(Comparator.comparing(StoreException::retry))
+            .orElseThrow();
+    Set<String> failed = errors.stream().map(error -> error.text("Key")).collect(toSet());
+    List<String> left = keys.stream().filter(key -> failed.contains(prefix + key)).toList();
+    return left.size() >= errors.size() ? failure.leaving(left) : failure;
   }
 
   /** S3 may cut a page short, while to our callers a short page is the last. */
@@ -210,7 +242,7 @@ public final class S3Store implements Store, AutoCloseable {
 
   private CompletableFuture<Reply> upload(String key, S3Request request, ByteBuf body) {
     body.retain();
-    request.body(body);
+    encryption.askedOn(request).body(body);
     return router
         .padded(prefix + key, () -> request(SdkHttpMethod.HEAD, key))
         .thenCompose(padded -> send(key, request.padded(padded)))

@@ -15,6 +15,7 @@ import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.Released;
+import dev.firth.tables.head.RewriteHold;
 import dev.firth.tables.head.Snap;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
@@ -39,6 +40,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
@@ -67,6 +69,7 @@ final class TableDraft {
   private boolean byName;
   private @Nullable Long soundFrom;
   private Imported imported = Imported.NONE;
+  private RewriteHold hold = RewriteHold.NONE;
   private boolean mustCheckpoint;
 
   /** No snapshot can follow in the same batch, as the table must be mended first. */
@@ -98,6 +101,7 @@ final class TableDraft {
     reserved = table.reserved();
     byName = table.byName();
     soundFrom = table.soundFrom();
+    hold = table.hold();
     imported = table.imported();
   }
 
@@ -198,7 +202,7 @@ final class TableDraft {
   long addImport(Change.CommitImport commit) {
     ImportTables.RecordSwap record = commit.terms().loadedFiles();
     Removal removal = commit.removal();
-    if ((record != null && !Objects.equals(record.from(), imported.loadedFiles()))
+    if ((record != null && !imported.hasRecordOf(record.from()))
         || (removal != null
             && !removal.appliesTo(
                 requireNonNull(manifests),
@@ -219,8 +223,7 @@ final class TableDraft {
                 removal.manifests().removed(),
                 bytes,
                 removal.bytes()));
-    imported =
-        new Imported(imported.count() + 1, record == null ? imported.loadedFiles() : record.to());
+    imported = imported.next(record);
     reserved = false;
     byName |= parts.stream().anyMatch(ImportTables.Part::byName);
     if (parts.stream().anyMatch(ImportTables.Part::ofEarlierRelease)) {
@@ -233,6 +236,7 @@ final class TableDraft {
     List<Manifest> current = requireNonNull(manifests);
     Replacement replacement = rewrite.manifests();
     if (!replacement.appliesTo(current, uploads.counter())
+        || (rewrite.removedBytes() > 0 && hold.leftMs(nowMs) > 0)
         || Manifest.lastDeleteSequence(current) >= rewrite.oldestCopied()
         || (rewrite.agedOutBy() != null && !rewrite.agedOutBy().holdsIn(definition))) {
       throw new FirthException(ErrorCode.CONFLICT, "The table changed during the rewrite");
@@ -246,6 +250,32 @@ final class TableDraft {
             replacement.removed(),
             rewrite.addedBytes(),
             rewrite.removedBytes()));
+  }
+
+  /** Tells whether the hold has changed. */
+  boolean hold(Change.Hold asked) {
+    RewriteHold before = hold;
+    hold =
+        asked.brief() ? hold.withBrief(nowMs, asked.ms()) : hold.withStatement(nowMs, asked.ms());
+    return !hold.equals(before);
+  }
+
+  void commitRebased(Change.Rebased commit) {
+    Replacement replacement = commit.manifests();
+    if (commit.definition() != definitionCounter
+        || !replacement.appliesTo(requireNonNull(manifests), uploads.counter())) {
+      throw new FirthException(ErrorCode.CONFLICT, "The table changed during the commit");
+    }
+    addSnapshot(
+        new Summary(
+            commit.addedBytes() == 0 ? DataOperations.DELETE : DataOperations.OVERWRITE,
+            replacement.added(),
+            replacement.removed(),
+            commit.addedBytes(),
+            commit.removedBytes()),
+        commit.properties());
+    definitionCounter = uploads.counter();
+    hold = hold.ended();
   }
 
   /** Tells whether that was still to be done. */
@@ -300,6 +330,8 @@ final class TableDraft {
     }
     Metadata before = history().append(tail);
     Metadata after = commit.apply(name, uploads.root(), before, progress, nowMs);
+    boolean rolledBack =
+        !after.lineage().containsAll(before.current().stream().map(Snap::id).toList());
     MetadataSize.check(before, after, outside.memoryBytes());
     OldEntries old =
         new OldEntries(before, after, requireNonNullElse(soundFrom, before.sequence()));
@@ -340,9 +372,13 @@ final class TableDraft {
     if (progress.buckets() == 0) {
       progress = Progress.start(StreamRules.buckets(definition.properties()), nowMs);
     }
+    if (rolledBack) {
+      imported = imported.afterRollback();
+    }
     if (old.mayReturn()) {
       mendAgain();
     }
+    hold = commit.changesRows() ? hold.ended() : hold;
     manifests = null;
     replaceMetadata(before, after);
   }
@@ -410,6 +446,7 @@ final class TableDraft {
         progress,
         history,
         imported,
+        hold,
         committer);
   }
 
@@ -485,9 +522,15 @@ final class TableDraft {
   }
 
   private void addSnapshot(Summary change) {
+    addSnapshot(change, Map.of());
+  }
+
+  private void addSnapshot(Summary change, Map<String, String> properties) {
+    Map<String, String> more = new TreeMap<>(properties);
+    more.putAll(progress.summary());
     Optional<Snap> parent = tail.isEmpty() ? checkpoint.current() : Optional.of(tail.getLast());
     SnapshotWriter.Written written =
-        nextWriter().write(parent, requireNonNull(manifests), change, progress.summary());
+        nextWriter().write(parent, requireNonNull(manifests), change, more);
     tail.add(written.snap());
     manifests = written.manifests();
   }
