@@ -46,8 +46,11 @@ final class Judge {
       return Ruling.LATER;
     }
     boolean whole = seen.values().stream().anyMatch(Promise.Seen::coversWholeWrite);
-    if (!whole && seen.values().stream().anyMatch(Promise.Seen::unread)) { write.needsAllDigests = true; return Ruling.LATER; }
-Repeats.Verdict verdict = whole ? compareWhole(write, digests) : compareByBucket(write, seen);
+    if (!whole && seen.values().stream().anyMatch(Promise.Seen::unread)) {
+      write.needsAllDigests = true;
+      return Ruling.LATER;
+    }
+    Repeats.Verdict verdict = whole ? compareWhole(write, digests) : compareByBucket(write, seen);
     if (verdict == null) {
       return Ruling.LATER;
     } else if (verdict != Repeats.Verdict.RETRY) {
@@ -130,7 +133,8 @@ Repeats.Verdict verdict = whole ? compareWhole(write, digests) : compareByBucket
                 Repeats.ack(
                     requireNonNull(seen.get(piece.bucket())),
                     piece.rowCount(),
-                    lostAnswer, write.owners.get(requireNonNull(write.split).pieces().indexOf(piece)).url()))
+                    lostAnswer,
+                    write.owners.get(requireNonNull(write.split).pieces().indexOf(piece)).url()))
         // The halves of a bucket that has been split since have one answer between them.
         .distinct()
         .toList();

@@ -64,7 +64,8 @@ final class Proposals {
         places.add(new Place(side, side.writes.size()));
         int itsHome = owner.equals(home) ? split.home() : Proposal.HOME_ELSEWHERE;
         side.writes.add(
-            new Proposal.Write(write.id(), write.sent.basis(), new ArrayList<>(), itsHome, write.needsAllDigests));
+            new Proposal.Write(
+                write.id(), write.sent.basis(), new ArrayList<>(), itsHome, write.needsAllDigests));
       }
       side.writes.getLast().buckets().add(piece.bucket());
       side.pieces++;

@@ -1,6 +1,5 @@
 package dev.firth.cluster.ingest;
 
-import java.util.function.Consumer;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.KnownTable;
@@ -29,6 +28,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -333,7 +333,8 @@ public final class OwnedTable implements KnownTable.Owner {
   }
 
   Answer.Refusal notOwner(int bucket) {
-    return new Answer.Refusal(ErrorCode.NOT_OWNER, "Bucket %d of %s is moving to another node".formatted(bucket, known));
+    return new Answer.Refusal(
+        ErrorCode.NOT_OWNER, "Bucket %d of %s is moving to another node".formatted(bucket, known));
   }
 
   public Answer.Refusal outdated() {

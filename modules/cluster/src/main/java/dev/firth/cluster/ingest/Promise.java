@@ -44,11 +44,17 @@ public record Promise(
     }
   }
 
-  /** What one bucket, owned in this epoch, remembers of an ID.
- *
- * @param unread whether it may have digests that were not read
- */
-public record Seen(int bucket, long epoch, boolean unread, List<Digest> digests, Sighting.@Nullable Recent recent) {
+  /**
+   * What one bucket, owned in this epoch, remembers of an ID.
+   *
+   * @param unread whether it may have digests that were not read
+   */
+  public record Seen(
+      int bucket,
+      long epoch,
+      boolean unread,
+      List<Digest> digests,
+      Sighting.@Nullable Recent recent) {
     /** Releases up to 0.3.0 stored a digest of only the bucket's own rows, or none. */
     public boolean coversWholeWrite() {
       return digests.stream().anyMatch(digest -> digest.kind() != Digest.Kind.CRC32C);

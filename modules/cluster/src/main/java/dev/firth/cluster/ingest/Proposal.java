@@ -21,5 +21,6 @@ public record Proposal(
    * @param buckets this owner's that have rows of it, or are its ID's home
    * @param allDigests whether old digests are wanted of every bucket, and not only of the home
    */
-  public record Write(String id, Basis basis, List<Integer> buckets, int home, boolean allDigests) {}
+  public record Write(
+      String id, Basis basis, List<Integer> buckets, int home, boolean allDigests) {}
 }

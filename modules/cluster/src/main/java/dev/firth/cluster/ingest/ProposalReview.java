@@ -1,9 +1,9 @@
 package dev.firth.cluster.ingest;
 
-import java.util.HashSet;
 import dev.firth.ids.Sighting;
 import dev.firth.runtime.Futures;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -20,11 +20,11 @@ final class ProposalReview {
   private final Proposal proposal;
   private final Set<Integer> moved = new TreeSet<>();
   private final List<CompletableFuture<?>> awaited = new ArrayList<>(0);
-  
-/** The IDs that this very part has claimed. Its coordinator logs each only once. */
-private final Set<String> claimed = new HashSet<>();
 
-private boolean doubled;
+  /** The IDs that this very part has claimed. Its coordinator logs each only once. */
+  private final Set<String> claimed = new HashSet<>();
+
+  private boolean doubled;
 
   ProposalReview(OwnedTable table, Proposal proposal) {
     this.table = table;
@@ -48,7 +48,8 @@ private boolean doubled;
       if (!full && finding.mayBeLogged()) {
         reserved = true;
         if (write.home() != Proposal.HOME_ELSEWHERE
-            && table.bucket(write.home()) instanceof OwnedBucket home && claimed.add(write.id())) {
+            && table.bucket(write.home()) instanceof OwnedBucket home
+            && claimed.add(write.id())) {
           home.holdId(write.id());
           part.claims.add(new LocalPart.Claim(home, write.id()));
         }
@@ -90,7 +91,7 @@ private boolean doubled;
 
   /** Adds what a bucket remembers of an ID, and tells whether that is known now. */
   private boolean look(int number, Proposal.Write write, List<Promise.Seen> seen) {
-String id = write.id();
+    String id = write.id();
     OwnedBucket bucket = table.bucket(number);
     if (bucket == null || !bucket.accepting()) {
       moved.add(number);
@@ -101,7 +102,10 @@ String id = write.id();
     } else if (!claimed.contains(id) && !isOver(bucket.beforeLookUp(id))) {
       return false;
     }
-    Sighting sighting = number == write.home() || write.allDigests() ? bucket.ids().recall(id) : bucket.ids().find(id);
+    Sighting sighting =
+        number == write.home() || write.allDigests()
+            ? bucket.ids().recall(id)
+            : bucket.ids().find(id);
     if (sighting instanceof Sighting.Pending pending) {
       Futures.on(pending.ready(), _ -> {}, error -> bucket.ids().lookupFailed(id, error));
       awaited.add(pending.ready());

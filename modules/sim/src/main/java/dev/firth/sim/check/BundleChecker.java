@@ -136,7 +136,11 @@ final class BundleChecker {
   /** Something rests on a write's being committed. Tells whether the logs have all of it. */
   boolean counts(Write write) {
     for (Write piece : write.pieces().toList()) {
-      Entry logged = piece.history.unsettled.stream().filter(entry -> mayBe(entry, piece)).findFirst().orElse(null);
+      Entry logged =
+          piece.history.unsettled.stream()
+              .filter(entry -> mayBe(entry, piece))
+              .findFirst()
+              .orElse(null);
       if (logged == null && !piece.durable()) {
         return false;
       } else if (logged != null && logged.bundle() != null) {

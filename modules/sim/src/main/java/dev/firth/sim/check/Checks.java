@@ -147,7 +147,8 @@ public final class Checks {
       deleted(path, key);
     } else if (path[0].equals("nodes")) {
       records.nodeChanged(cause, path[1], bytes);
-    } else if (path[0].equals("verdicts")) { ledger.bundles.verdict(path[1], Json.read(bytes, JsonNode.class));
+    } else if (path[0].equals("verdicts")) {
+      ledger.bundles.verdict(path[1], Json.read(bytes, JsonNode.class));
     } else if (key.equals("roster")) {
       records.rosterChanged(bytes);
     } else if (path[0].equals("buckets")) {

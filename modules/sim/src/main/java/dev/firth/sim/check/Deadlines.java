@@ -48,9 +48,11 @@ public final class Deadlines {
     unacknowledged.add(write);
   }
 
-  void refused(Write write) { unacknowledged.remove(write); }
+  void refused(Write write) {
+    unacknowledged.remove(write);
+  }
 
-void acknowledged(Write write) {
+  void acknowledged(Write write) {
     invisible.add(write);
   }
 

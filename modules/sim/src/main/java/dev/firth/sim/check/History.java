@@ -20,9 +20,9 @@ final class History {
   final List<Write> rows = new ArrayList<>();
 
   /** The entries that lie behind those, from the first whose bundle is not known to be decided. */
-final ArrayDeque<BundleChecker.Entry> unsettled = new ArrayDeque<>();
+  final ArrayDeque<BundleChecker.Entry> unsettled = new ArrayDeque<>();
 
-/** Its splits, by the N that each led to. */
+  /** Its splits, by the N that each led to. */
   final Map<Integer, Split> splits = new HashMap<>();
 
   /** The N that it was last split under, or 0. */

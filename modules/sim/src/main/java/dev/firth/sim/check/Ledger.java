@@ -1,6 +1,5 @@
 package dev.firth.sim.check;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.sim.world.World;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What clients sent and were told, checked at once against what the store holds. */
@@ -23,7 +23,7 @@ public final class Ledger {
   private record Key(UUID table, int bucket) {}
 
   final BundleChecker bundles;
-private final World world;
+  private final World world;
   private final Deadlines deadlines;
   private final Map<Key, History> histories = new HashMap<>();
   private final List<Bulk> bulks = new ArrayList<>();
@@ -40,7 +40,7 @@ private final World world;
   Ledger(World world) {
     this.world = world;
     this.deadlines = new Deadlines(world, this);
-this.bundles = new BundleChecker(world, this);
+    this.bundles = new BundleChecker(world, this);
   }
 
   public Deadlines deadlines() {
@@ -116,7 +116,7 @@ this.bundles = new BundleChecker(world, this);
   /** A write is refused for its ID, which only a rival that is in the table may have. */
   public void lostRace(List<Write> shares) {
     List<Write> rivals = shares.getFirst().rivals;
-    
+
     boolean beaten = !rivals.isEmpty() && rivals.stream().allMatch(bundles::counts);
     if (!beaten && (rivals.isEmpty() || !dropped(shares.getFirst().history.table))) {
       world.fail("no wrong refusal", shares + " was refused, though its ID is its own");
@@ -139,9 +139,8 @@ this.bundles = new BundleChecker(world, this);
       if (ack.duplicate() || (bucket.splitUnder == 0 && ack.epoch() >= bucket.epoch)) {
         world.fail("P6 one owner", ack + " names no owner, and is no lost answer of a past epoch");
       }
-    } else if (!ack.owner().equals(Answer.Ack.UNNAMED_OWNER) && !bucket.answerers
-        .computeIfAbsent(ack.epoch(), _ -> ack.owner())
-        .equals(ack.owner())) {
+    } else if (!ack.owner().equals(Answer.Ack.UNNAMED_OWNER)
+        && !bucket.answerers.computeIfAbsent(ack.epoch(), _ -> ack.owner()).equals(ack.owner())) {
       world.fail("P6 one owner", "two nodes have answered for the epoch of " + ack);
     }
     credit(write, ack);
@@ -181,13 +180,11 @@ this.bundles = new BundleChecker(world, this);
 
   /** Takes the answer to "has this been written?", given whether it had been when we asked. */
   public void toldWritten(Write write, boolean acknowledgedBefore, boolean answer) {
-    
-if (!dropped(write.history.table) && (answer ? !bundles.counts(write) : acknowledgedBefore)) {
+
+    if (!dropped(write.history.table) && (answer ? !bundles.counts(write) : acknowledgedBefore)) {
       world.fail("P2 written", "asked whether " + write + " is written, a node said " + answer);
     }
   }
-
-  
 
   public Bulk newImport(int rows) {
     bulks.add(new Bulk(bulks.size(), rows));

@@ -1,6 +1,5 @@
 package dev.firth.sim.check;
 
-import dev.firth.cluster.membership.Decisions;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.cluster.checkpoint.Holdings;
 import dev.firth.cluster.directory.BucketRecord;
 import dev.firth.cluster.log.Tail;
+import dev.firth.cluster.membership.Decisions;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Json;
@@ -65,9 +65,11 @@ final class RecordChecker {
   void nodeChanged(Request cause, String id, byte[] bytes) {
     NodeRecord next = Json.read(bytes, NodeRecord.class);
     NodeRecord last = nodes.put(id, next);
-    if (last == null) { return; }
-Decisions decisions = next.progress().decisions();
-ledger.bundles.recorded(id, decisions.below(), decisions.aborted());
+    if (last == null) {
+      return;
+    }
+    Decisions decisions = next.progress().decisions();
+    ledger.bundles.recorded(id, decisions.below(), decisions.aborted());
     if (next.counter() != last.counter() + 1 || next.state().compareTo(last.state()) < 0) {
       world.fail("fences stay", last + " became " + next);
     } else if (next.state() == NodeRecord.State.RETIRED) {
@@ -90,7 +92,7 @@ ledger.bundles.recorded(id, decisions.below(), decisions.aborted());
     byte[] bytes = requireNonNull(store.peek(key));
     if (path[0].equals("nodes")) {
       nodes.put(path[1], Json.read(bytes, NodeRecord.class));
-    
+
     } else {
       History history = ledger.history(UUID.fromString(path[1]), Integer.parseInt(path[2]));
       plantedEpochs.put(history, Json.read(bytes, BucketRecord.class).epoch());
@@ -105,7 +107,7 @@ ledger.bundles.recorded(id, decisions.below(), decisions.aborted());
     BucketRecord next = Json.read(bytes, BucketRecord.class);
     History history = ledger.history(table, bucket);
     ledger.bundles.relyOn(history, Long.MAX_VALUE);
-if (history.epoch == 0 && next.buckets() > 0 && bucket >= next.buckets() / 2) {
+    if (history.epoch == 0 && next.buckets() > 0 && bucket >= next.buckets() / 2) {
       Splits.split(
           world, ledger.history(table, bucket - next.buckets() / 2), history, next.buckets());
     }
@@ -193,8 +195,9 @@ if (history.epoch == 0 && next.buckets() > 0 && bucket >= next.buckets() / 2) {
             });
     for (History history : recorded.keySet()) {
       IdSnapshot ids = recorded.get(history);
-      if (history.owner.equals(id)) { checkpointed.remove(history);
-ledger.bundles.relyOn(history, Long.MAX_VALUE);
+      if (history.owner.equals(id)) {
+        checkpointed.remove(history);
+        ledger.bundles.relyOn(history, Long.MAX_VALUE);
         if (!ledger.dropped(history.table) && ids.through() != history.rows.size()) {
           world.fail("handoff is whole", id + " was retired with writes in " + history);
         }
@@ -212,7 +215,7 @@ ledger.bundles.relyOn(history, Long.MAX_VALUE);
       for (Holdings.Bucket bucket : table.buckets()) {
         History history = ledger.history(table.ref().uuid(), bucket.bucket());
         ledger.bundles.relyOn(history, bucket.ids().through());
-if (bucket.ids().through() > history.rows.size() && !ledger.dropped(history.table)) {
+        if (bucket.ids().through() > history.rows.size() && !ledger.dropped(history.table)) {
           world.fail("durable prefix", key + " has write IDs beyond the log's end in " + history);
         } else if (bucket.epoch() == history.epoch) {
           checkpointed.put(history, bucket.ids());

@@ -25,7 +25,9 @@ public final class SegmentView {
     return ByteBuffer.wrap(segment).getShort(6) == 1;
   }
 
-  /** Whether any part has a note of this kind: {@code begin}, {@code tentative} or {@code abort}. */
+  /**
+   * Whether any part has a note of this kind: {@code begin}, {@code tentative} or {@code abort}.
+   */
   public static boolean notes(byte[] segment, String kind) {
     return parts(segment).stream().anyMatch(part -> part.note().has(kind));
   }

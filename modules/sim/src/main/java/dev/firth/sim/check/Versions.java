@@ -157,7 +157,7 @@ final class Versions {
 
   private boolean logged(int bucket, int offset, long value) {
     ledger.bundles.relyOn(ledger.history(table, bucket), offset + 1L);
-List<Write> rows = ledger.history(table, bucket).rows;
+    List<Write> rows = ledger.history(table, bucket).rows;
     return offset < rows.size()
         && rows.get(offset).value((int) (offset - rows.get(offset).offset)) == value;
   }

@@ -1,14 +1,12 @@
 package dev.firth.sim.check;
 
-import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
-
 import dev.firth.wire.BucketHash;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One write to one bucket, and what has become of it. */
@@ -43,10 +41,8 @@ public final class Write {
   /** The shares that no version may lack if it has this one, itself among them. */
   List<Write> siblings = List.of();
 
-  
-/** The shares of another write under the same ID, of which only one may be taken. */
-List<Write> rivals = List.of();
-
+  /** The shares of another write under the same ID, of which only one may be taken. */
+  List<Write> rivals = List.of();
 
   /** The epoch that closed its bucket. */
   long splitEpoch;
@@ -76,7 +72,8 @@ List<Write> rivals = List.of();
 
   public void goesWith(List<Write> all) {
     siblings = all;
-halves.forEach(half -> half.goesWith(all)); }
+    halves.forEach(half -> half.goesWith(all));
+  }
 
   public int rowCount() {
     return rowCount;
@@ -91,16 +88,24 @@ halves.forEach(half -> half.goesWith(all)); }
     return keys[row];
   }
 
-  public void racesWith(List<Write> others) { rivals = others; }
+  public void racesWith(List<Write> others) {
+    rivals = others;
+  }
 
   /** The same for all shares and halves of one write. */
-  long origin() { return siblings.isEmpty() ? serial : siblings.getFirst().serial; }
+  long origin() {
+    return siblings.isEmpty() ? serial : siblings.getFirst().serial;
+  }
 
-  public int bucketOf(int row, int buckets) { return BucketHash.bucket(BucketHash.ofLong(keys[row]), buckets); }
+  public int bucketOf(int row, int buckets) {
+    return BucketHash.bucket(BucketHash.ofLong(keys[row]), buckets);
+  }
 
   /** Its rows as they fall among the buckets that the store has now. */
   public Stream<Write> pieces() {
-    return halves.isEmpty() ? Stream.of(this) : halves.stream().filter(half -> half.rowCount > 0).flatMap(Write::pieces);
+    return halves.isEmpty()
+        ? Stream.of(this)
+        : halves.stream().filter(half -> half.rowCount > 0).flatMap(Write::pieces);
   }
 
   public int bucket() {
@@ -119,9 +124,7 @@ halves.forEach(half -> half.goesWith(all)); }
   /** Its rows that fall in a bucket that has just been split from its own. */
   Write rowsFor(History half, int buckets, @Nullable Write after) {
     int[] own =
-        IntStream.range(0, rowCount)
-            .filter(row -> bucketOf(row, buckets) == half.bucket)
-            .toArray();
+        IntStream.range(0, rowCount).filter(row -> bucketOf(row, buckets) == half.bucket).toArray();
     Write part =
         new Write(
             half,

@@ -25,7 +25,8 @@ record Message(List<Stream> streams, List<Write> shares, Schema firstSchema) {
   /** The buckets that have its rows among so many. */
   List<Integer> bucketsUnder(int buckets) {
     return shares.stream()
-        .flatMapToInt(share -> IntStream.range(0, share.rowCount()).map(r -> share.bucketOf(r, buckets)))
+        .flatMapToInt(
+            share -> IntStream.range(0, share.rowCount()).map(r -> share.bucketOf(r, buckets)))
         .distinct()
         .boxed()
         .toList();

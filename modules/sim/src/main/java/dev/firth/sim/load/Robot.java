@@ -26,11 +26,11 @@ public final class Robot {
   private final long meanGapMs;
   private final IdForm form;
   private final boolean manyKeys;
-private final boolean claims;
+  private final boolean claims;
   private final List<Stream> streams = new ArrayList<>();
   private long[] counters = {};
   private @Nullable StreamTable known;
-private @Nullable StreamTable began;
+  private @Nullable StreamTable began;
   private long wholeWrites;
   private boolean stopped;
 
@@ -41,7 +41,7 @@ private @Nullable StreamTable began;
   /** With {@code manyKeys}, half of its writes have shares in several buckets. */
   public Robot(Clients clients, String name, TableName table, long meanGapMs, boolean manyKeys) {
     this.manyKeys = manyKeys;
-this.claims = clients.world().chance(0.3);
+    this.claims = clients.world().chance(0.3);
     this.clients = clients;
     this.world = clients.world();
     this.name = name;
@@ -71,12 +71,14 @@ this.claims = clients.world().chance(0.3);
         return;
       }
       streams.clear();
-began = found;
+      began = found;
       counters = new long[found.layout().buckets()];
       for (int bucket = 0; bucket < counters.length; bucket++) {
         Stream stream = new Stream(clients, found, bucket, world.chance(0.5));
-        if (manyKeys) { stream.tells(this::learn);
-(streams.isEmpty() ? stream : streams.getFirst()).sender.adopt(stream); }
+        if (manyKeys) {
+          stream.tells(this::learn);
+          (streams.isEmpty() ? stream : streams.getFirst()).sender.adopt(stream);
+        }
         streams.add(world.chance(0.2) && (manyKeys || claims) ? stream.awayFromHome() : stream);
       }
     }
@@ -99,9 +101,14 @@ began = found;
       stream.repeatAny();
     }
     if (manyKeys && world.chance(0.5)) {
-      writeWhole(stream); }
-if (manyKeys && world.chance(0.1)) { stream.reuseAnId(); }
-if (manyKeys && streams.size() > 1 && world.chance(0.05)) { race(); }
+      writeWhole(stream);
+    }
+    if (manyKeys && world.chance(0.1)) {
+      stream.reuseAnId();
+    }
+    if (manyKeys && streams.size() > 1 && world.chance(0.05)) {
+      race();
+    }
     for (long burst = world.oneOf(1, 1, 2, 4); burst > 0 && !stream.full(); burst--) {
       stream.write(id(counters[bucket]++));
       if (world.chance(0.2)) {
@@ -113,7 +120,8 @@ if (manyKeys && streams.size() > 1 && world.chance(0.05)) { race(); }
   private void writeWhole(Stream first) {
     double share = world.oneOf(0.15, 0.15, 1.0);
     List<Stream> some = streams.stream().filter(s -> s == first || world.chance(share)).toList();
-    if (some.stream().noneMatch(Stream::full)) { WholeWrite.send(some, "whole-" + id(wholeWrites++));
+    if (some.stream().noneMatch(Stream::full)) {
+      WholeWrite.send(some, "whole-" + id(wholeWrites++));
     }
   }
 
@@ -121,11 +129,19 @@ if (manyKeys && streams.size() > 1 && world.chance(0.05)) { race(); }
   private void race() {
     int split = 1 + world.random().nextInt(streams.size() - 1);
     StreamTable first = requireNonNull(began);
-    WholeWrite.race(strangers(first, 0, split), strangers(first, split, streams.size()), "race-" + id(wholeWrites++));
+    WholeWrite.race(
+        strangers(first, 0, split),
+        strangers(first, split, streams.size()),
+        "race-" + id(wholeWrites++));
   }
 
   private List<Stream> strangers(StreamTable table, int from, int to) {
-    return world.random().ints(2, from, to).distinct().mapToObj(bucket -> new Stream(clients, table, bucket, false)).toList();
+    return world
+        .random()
+        .ints(2, from, to)
+        .distinct()
+        .mapToObj(bucket -> new Stream(clients, table, bucket, false))
+        .toList();
   }
 
   private String id(long count) {

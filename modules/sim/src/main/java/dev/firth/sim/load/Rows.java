@@ -22,12 +22,17 @@ final class Rows {
 
   /** One row of any key that no client has sent. */
   static ByteBuffer stranger(StreamLayout layout, long key) {
-    List<Types.NestedField> columns = layout.schema().columns().stream().filter(c -> !c.name().startsWith("_")).toList();
+    List<Types.NestedField> columns =
+        layout.schema().columns().stream().filter(c -> !c.name().startsWith("_")).toList();
     RowWriter out = new RowWriter(32);
     int bitmap = out.putBitmap(columns.size());
     for (int i = 0; i < columns.size(); i++) {
       out.setPresent(bitmap, i);
-      if (columns.get(i).type().typeId() == Type.TypeID.INTEGER) { out.putInt(0); } else { out.putLong(key); }
+      if (columns.get(i).type().typeId() == Type.TypeID.INTEGER) {
+        out.putInt(0);
+      } else {
+        out.putLong(key);
+      }
     }
     return out.bytes();
   }
