@@ -138,9 +138,9 @@ def sent_rows(table: Table, values: list[Values]) -> list[SentRow]:
 
 
 def other_rows(draw: random.Random, table: Table, first: Batch, tag: str) -> Batch:
-    """Under a used ID. They have all of its keys or one, so only buckets that hold the ID."""
+    """Under a used ID. They have all of its keys, one of them, or a key of their own."""
     robots = [row["robot"] for row in first.values]
-    values = make_values(draw, tag, draw.choice([robots, robots[-1:]]))
+    values = make_values(draw, tag, draw.choice([robots, robots[-1:], [f"robot-of-{tag}"]]))
     rows = sent_rows(table, values)
     return Batch(replace(first.write, tag=tag, kind="reused", rows=rows), values)
 

@@ -127,7 +127,8 @@ final class ChangedTableTest {
     assertThatThrownBy(writer.write(same + ":1", other)::join).hasMessageContaining("other rows");
     assertThat(cluster.write(0, table, same + ":2", json).code()).isEqualTo("id_reused");
 
-    assertThat(writer.written(added, List.of(same + ":1", same + ":2"))).containsExactly(false, false);
+    assertThat(writer.written(added, List.of(same + ":1", same + ":2")))
+        .containsExactly(false, false);
   }
 
   private static Map<String, Object> valued(String robot, int value) {

@@ -160,7 +160,8 @@ class DoublingTest {
 
       JsonNode retried = writer.read().get("parts");
       assertThat(retried.findValuesAsText("duplicate")).containsOnly("true");
-      assertThat(retried.findValues("rows").stream().mapToInt(JsonNode::asInt).sum()).isEqualTo(robots.length);
+      assertThat(retried.findValues("rows").stream().mapToInt(JsonNode::asInt).sum())
+          .isEqualTo(robots.length);
       assertThat(writer.read().at("/error/code").asText()).isEqualTo("id_reused");
       assertThat(writer.read().findValuesAsText("duplicate")).hasSize(4).containsOnly("false");
     }

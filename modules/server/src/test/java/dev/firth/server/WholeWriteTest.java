@@ -104,8 +104,7 @@ class WholeWriteTest {
 
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void afterADoublingOnlyTheVerySameRowsAreARetry(boolean java, boolean retry)
-      throws Exception {
+  void afterADoublingOnlyTheVerySameRowsAreARetry(boolean java, boolean retry) throws Exception {
     String name = "parted_" + java + "_" + retry;
     cluster.createTable("t." + name, 16);
     cluster.createTable("t.like_" + name, 32);
