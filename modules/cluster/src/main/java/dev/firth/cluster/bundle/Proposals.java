@@ -40,7 +40,13 @@ final class Proposals {
   /** A write's place in one owner's proposal. */
   record Place(ToOwner side, int index) {}
 
-  record Proposed(PendingWrite write, List<Place> places) {}
+  record Proposed(PendingWrite write, List<Place> places) {
+    /** Whether every owner has had all that it needs to judge the write. */
+    boolean isJudged() {
+      return places.stream().allMatch(place -> place.side().promise instanceof Promise promise && promise.refusal() == null
+          && promise.findings().get(place.index()).state() != Promise.State.UNKNOWN);
+    }
+  }
 
   final List<Proposed> writes = new ArrayList<>();
   long cost;
@@ -65,7 +71,7 @@ final class Proposals {
         int itsHome = owner.equals(home) ? split.home() : Proposal.HOME_ELSEWHERE;
         side.writes.add(
             new Proposal.Write(
-                write.id(), write.sent.basis(), new ArrayList<>(), itsHome, write.needsAllDigests));
+                write.id(), write.sent.basis(), new ArrayList<>(), itsHome, write.needsAllDigests, write.state == PendingWrite.State.LOOKING));
       }
       side.writes.getLast().buckets().add(piece.bucket());
       side.pieces++;

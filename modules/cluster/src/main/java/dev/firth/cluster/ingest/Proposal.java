@@ -20,7 +20,8 @@ public record Proposal(
    *
    * @param buckets this owner's that have rows of it, or are its ID's home
    * @param allDigests whether old digests are wanted of every bucket, and not only of the home
-   */
+ * @param lookAhead it waits behind another, and is named only so that the reads that it needs begin
+ */
   public record Write(
-      String id, Basis basis, List<Integer> buckets, int home, boolean allDigests) {}
+      String id, Basis basis, List<Integer> buckets, int home, boolean allDigests, boolean lookAhead) {}
 }

@@ -45,7 +45,7 @@ final class ProposalReview {
     for (Proposal.Write write : proposal.writes()) {
       Promise.Finding finding = find(write);
       findings.add(finding);
-      if (!full && finding.mayBeLogged()) {
+      if (!full && !write.lookAhead() && finding.mayBeLogged()) {
         reserved = true;
         if (write.home() != Proposal.HOME_ELSEWHERE
             && table.bucket(write.home()) instanceof OwnedBucket home
