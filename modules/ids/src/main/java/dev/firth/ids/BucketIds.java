@@ -2,6 +2,9 @@ package dev.firth.ids;
 
 /** Every write ID that one bucket has accepted. Used on the loop. */
 public interface BucketIds {
+  /** See {@link IdSnapshot#homed}. */
+  boolean homed();
+
   Sighting find(String id);
 
   /**

@@ -14,17 +14,21 @@ import java.util.stream.Stream;
  * @param recent where the offsets and digests of the last minute's writes are
  * @param digests those of all writes, except the ones that were stored before digests were
  * @param sha256Only false if an earlier release may have stored some of the IDs, by its own hash
+ * @param homed false if a release up to 0.3.0 has stored some of the IDs, and so not in their homes
  */
 public record IdSnapshot(
     long through,
     List<Run> runs,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Details> recent,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Digests> digests,
-    boolean sha256Only) {
-  public static final IdSnapshot EMPTY = new IdSnapshot(0, List.of(), List.of(), List.of(), true);
+    boolean sha256Only,
+    boolean homed) {
+  public static final IdSnapshot EMPTY =
+      new IdSnapshot(0, List.of(), List.of(), List.of(), true, true);
 
   public IdSnapshot {
     sha256Only |= runs.isEmpty();
+    homed |= runs.isEmpty();
   }
 
   /** The range of an object that holds the directory of one immutable set of IDs. */
@@ -58,7 +62,7 @@ public record IdSnapshot(
   public IdSnapshot forHalves(int buckets) {
     List<Digests> inherited = digests.stream().map(run -> run.closedUnder(buckets)).toList();
     List<Details> details = recent.stream().map(some -> some.closedUnder(buckets)).toList();
-    return new IdSnapshot(through, runs, details, inherited, sha256Only);
+    return new IdSnapshot(through, runs, details, inherited, sha256Only, homed);
   }
 
   /** Every object that the snapshot names. */

@@ -237,7 +237,8 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
         recent.add(latest.details());
         digests.addAll(latest.digests());
       }
-      snapshots.add(new IdSnapshot(cut.through(), runs, recent, digests, cut.sha256Only()));
+      snapshots.add(
+          new IdSnapshot(cut.through(), runs, recent, digests, cut.sha256Only(), cut.homed()));
     }
     return snapshots;
   }
@@ -260,6 +261,9 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
         tail.snapshot().recent(),
         tail.snapshot().digests(),
         tail.snapshot().sha256Only(),
+        tail.snapshot().homed()
+            && tail.writes().stream()
+                .noneMatch(logged -> logged.write().kind() == Digest.Kind.CRC32C),
         batch.size() == 0 ? List.of() : List.of(batch));
   }
 

@@ -46,10 +46,7 @@ final class Judge {
       return Ruling.LATER;
     }
     boolean whole = seen.values().stream().anyMatch(Promise.Seen::coversWholeWrite);
-    if (!whole && seen.values().stream().anyMatch(Promise.Seen::unread)) {
-      write.needsAllDigests = true;
-      return Ruling.LATER;
-    }
+
     Repeats.Verdict verdict = whole ? compareWhole(write, digests) : compareByBucket(write, seen);
     if (verdict == null) {
       return Ruling.LATER;
@@ -62,9 +59,13 @@ final class Judge {
     if (stored.size() == pieces.size()) {
       return new Ruling.Duplicate(acks(write, stored, seen));
     }
-    // Either an owner answered just before the first try settled there, or a client up to release
-    // 0.2.0 has left the write in part.
-    return whole ? Ruling.LATER : new Ruling.Log(acks(write, stored, seen));
+    if (!whole) {
+      // A client up to release 0.2.0 has left the write in part.
+      return new Ruling.Log(acks(write, stored, seen));
+    }
+    // Its other buckets were not asked, or answered just before the first try settled there.
+    write.isRepeat = true;
+    return Ruling.LATER;
   }
 
   private Repeats.Verdict compareWhole(PendingWrite write, List<Digest> digests) {

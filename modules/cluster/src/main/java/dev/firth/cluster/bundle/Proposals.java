@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that may go into one bundle, by owner, and what each owner has answered. */
@@ -41,10 +42,23 @@ final class Proposals {
   record Place(ToOwner side, int index) {}
 
   record Proposed(PendingWrite write, List<Place> places) {
+    boolean isKnownAnywhere() {
+      return findings().anyMatch(finding -> !finding.seen().isEmpty());
+    }
+
+    private Stream<Promise.Finding> findings() {
+      return places.stream()
+          .flatMap(
+              place ->
+                  place.side().promise instanceof Promise promise && promise.refusal() == null
+                      ? Stream.of(promise.findings().get(place.index()))
+                      : Stream.empty());
+    }
+
     /** Whether every owner has had all that it needs to judge the write. */
     boolean isJudged() {
-      return places.stream().allMatch(place -> place.side().promise instanceof Promise promise && promise.refusal() == null
-          && promise.findings().get(place.index()).state() != Promise.State.UNKNOWN);
+      return findings().filter(finding -> finding.state() != Promise.State.UNKNOWN).count()
+          == places.size();
     }
   }
 
@@ -71,7 +85,12 @@ final class Proposals {
         int itsHome = owner.equals(home) ? split.home() : Proposal.HOME_ELSEWHERE;
         side.writes.add(
             new Proposal.Write(
-                write.id(), write.sent.basis(), new ArrayList<>(), itsHome, write.needsAllDigests, write.state == PendingWrite.State.LOOKING));
+                write.id(),
+                write.sent.basis(),
+                new ArrayList<>(),
+                itsHome,
+                write.isRepeat,
+                write.state == PendingWrite.State.LOOKING));
       }
       side.writes.getLast().buckets().add(piece.bucket());
       side.pieces++;

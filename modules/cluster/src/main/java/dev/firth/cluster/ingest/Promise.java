@@ -44,17 +44,10 @@ public record Promise(
     }
   }
 
-  /**
-   * What one bucket, owned in this epoch, remembers of an ID.
-   *
-   * @param unread whether it may have digests that were not read
-   */
+  /** What one bucket, owned in this epoch, remembers of an ID. */
   public record Seen(
-      int bucket,
-      long epoch,
-      boolean unread,
-      List<Digest> digests,
-      Sighting.@Nullable Recent recent) {
+      int bucket, long epoch, List<Digest> digests, Sighting.@Nullable Recent recent) {
+
     /** Releases up to 0.3.0 stored a digest of only the bucket's own rows, or none. */
     public boolean coversWholeWrite() {
       return digests.stream().anyMatch(digest -> digest.kind() != Digest.Kind.CRC32C);

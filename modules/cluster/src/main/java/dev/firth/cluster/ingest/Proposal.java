@@ -19,9 +19,10 @@ public record Proposal(
    * One write.
    *
    * @param buckets this owner's that have rows of it, or are its ID's home
-   * @param allDigests whether old digests are wanted of every bucket, and not only of the home
- * @param lookAhead it waits behind another, and is named only so that the reads that it needs begin
- */
+   * @param repeat whether it is known to be one, so that every bucket must say where its rows lie
+   * @param lookAhead it waits behind another, and is named only so that the reads that it needs
+   *     begin
+   */
   public record Write(
-      String id, Basis basis, List<Integer> buckets, int home, boolean allDigests, boolean lookAhead) {}
+      String id, Basis basis, List<Integer> buckets, int home, boolean repeat, boolean lookAhead) {}
 }

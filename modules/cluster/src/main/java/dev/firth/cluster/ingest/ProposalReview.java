@@ -102,10 +102,10 @@ final class ProposalReview {
     } else if (!claimed.contains(id) && !isOver(bucket.beforeLookUp(id))) {
       return false;
     }
+    // Only the home can tell that an ID is new, unless an earlier release has stored it elsewhere.
+    boolean decides = number == write.home() || !bucket.ids().homed();
     Sighting sighting =
-        number == write.home() || write.allDigests()
-            ? bucket.ids().recall(id)
-            : bucket.ids().find(id);
+        decides ? bucket.ids().recall(id) : write.repeat() ? bucket.ids().find(id) : Sighting.NEVER;
     if (sighting instanceof Sighting.Pending pending) {
       Futures.on(pending.ready(), _ -> {}, error -> bucket.ids().lookupFailed(id, error));
       awaited.add(pending.ready());

@@ -140,7 +140,7 @@ public final class Robot {
         .random()
         .ints(2, from, to)
         .distinct()
-        .mapToObj(bucket -> new Stream(clients, table, bucket, false))
+        .mapToObj(bucket -> new Stream(clients, table, bucket, false).overHttp())
         .toList();
   }
 

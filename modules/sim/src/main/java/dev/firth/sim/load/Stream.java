@@ -11,6 +11,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Home;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
+import dev.firth.wire.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -99,6 +100,12 @@ public final class Stream {
   /** Waits for every answer, as a Flight client does. */
   public Stream patient() {
     timeoutMs = 60_000;
+    return this;
+  }
+
+  /** Waits for an answer for as long as a node holds a write, as a client of HTTP does. */
+  Stream overHttp() {
+    timeoutMs = Timeouts.HOLD_MS;
     return this;
   }
 
