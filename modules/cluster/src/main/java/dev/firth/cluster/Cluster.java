@@ -11,6 +11,7 @@ import dev.firth.cluster.membership.Heartbeat;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.OwnAddress;
 import dev.firth.cluster.membership.RejoinBackoff;
+import dev.firth.cluster.membership.Rendezvous;
 import dev.firth.cluster.membership.StallMeter;
 import dev.firth.cluster.membership.Upgrade;
 import dev.firth.cluster.rounds.Rounds;
@@ -291,6 +292,11 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
+  public boolean isSpare() {
+    return current.ingest.tables().stream().allMatch(table -> table.buckets().isEmpty());
+  }
+
+  @Override
   public CompletableFuture<byte[]> callByLetter(
       String incarnation, String operation, byte[] request) {
     return current.router.letterCalls().call(incarnation, operation, request);
@@ -387,7 +393,7 @@ public final class Cluster implements Writes, Owners {
     if (members.isEmpty()) {
       return Optional.empty();
     }
-    Member chosen = members.get(Math.floorMod(name.hashCode(), members.size()));
+    Member chosen = Rendezvous.choose(name, members);
     return current.health.lingers(chosen)
         ? current.health.heirs(chosen).stream().findFirst().map(Member::peer)
         : Optional.of(chosen.peer());

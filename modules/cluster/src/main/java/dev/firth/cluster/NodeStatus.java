@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     rescuing
  * @param counters totals since the process started, by name
  * @param handoffs the latest changes of ownership that this node made
+ * @param compaction the backlogs of the tables that it tends
  */
 public record NodeStatus(
     Member self,
@@ -25,15 +26,42 @@ public record NodeStatus(
     Map<String, Long> counters,
     List<Table> tables,
     List<Handoff> handoffs,
-    List<Damage> damage) {
+    List<Damage> damage,
+    List<Compaction> compaction) {
 
   /** This status with more counters. */
   public NodeStatus withCounters(Map<String, Long> more) {
     Map<String, Long> all = new TreeMap<>(counters);
     all.putAll(more);
     return new NodeStatus(
-        self, ready, members, oldestInvisibleMs, bufferedBytes, all, tables, handoffs, damage);
+        self,
+        ready,
+        members,
+        oldestInvisibleMs,
+        bufferedBytes,
+        all,
+        tables,
+        handoffs,
+        damage,
+        compaction);
   }
+
+  public NodeStatus withCompaction(List<Compaction> backlogs) {
+    return new NodeStatus(
+        self,
+        ready,
+        members,
+        oldestInvisibleMs,
+        bufferedBytes,
+        counters,
+        tables,
+        handoffs,
+        damage,
+        backlogs);
+  }
+
+  /** What a table has waiting to be merged, and how many manifests may list more. */
+  public record Compaction(String table, long files, long bytes, long unseenManifests) {}
 
   /** A table of which this node owns some buckets. */
   public record Table(String name, int buckets, long oldestInvisibleMs, List<Bucket> owned) {}

@@ -20,6 +20,7 @@ import dev.firth.tables.Tables;
 import dev.firth.upkeep.Upkeep;
 import dev.firth.upkeep.Upkeep.Standing;
 import dev.firth.wire.TableName;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +77,7 @@ public final class Node {
             storage.at(Priority.UPKEEP),
             tables,
             cluster,
+            environment.peers(),
             id -> standing(storage, id),
             environment.allocator(),
             settings.graceMs());
@@ -132,8 +134,17 @@ public final class Node {
   }
 
   public NodeStatus status() {
+    List<NodeStatus.Compaction> backlogs = new ArrayList<>();
+    upkeep
+        .backlogs()
+        .forEach(
+            (table, b) ->
+                backlogs.add(
+                    new NodeStatus.Compaction(
+                        table.toString(), b.files(), b.bytes(), b.unseenManifests())));
     return cluster
         .status()
+        .withCompaction(backlogs)
         .withCounters(upkeep.counters())
         .withCounters(Map.of("store_throttled_requests", storage.throttledRequests()));
   }

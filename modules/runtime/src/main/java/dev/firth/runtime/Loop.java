@@ -64,7 +64,10 @@ public interface Loop extends Executor {
     return compute(work);
   }
 
-  /** Like {@link #compute}, for work that can wait and gets a bounded share of the CPU. */
+  /**
+   * Like {@link #compute}, for work that can wait and gets a bounded share of the CPU. Several
+   * pieces may run at once.
+   */
   <T> CompletableFuture<T> background(Callable<T> work);
 
   /**

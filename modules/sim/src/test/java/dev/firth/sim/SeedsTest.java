@@ -42,6 +42,7 @@ class SeedsTest {
             "a commit races an abort",
             "a worker reports after the commit",
             "files are compacted",
+            "a merge is handed to another node",
             "history gets a root append",
             "history gets a joined append",
             "history gets a joined replace",

@@ -24,6 +24,11 @@ public interface Owners {
     return true;
   }
 
+  /** Whether this node owns no bucket. */
+  default boolean isSpare() {
+    return false;
+  }
+
   /** Calls a handler that an incarnation registered with {@link #serveLetters}, by the store. */
   CompletableFuture<byte[]> callByLetter(String incarnation, String operation, byte[] request);
 

@@ -3,22 +3,26 @@ package dev.firth.upkeep;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
-import dev.firth.tables.TableFiles.LiveFile;
-import dev.firth.tables.TableFiles.NewFile;
 import dev.firth.tables.TableFiles.Version;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.rules.UpkeepRules;
+import dev.firth.upkeep.Dispatcher.Assignment;
 import dev.firth.upkeep.Tiers.Merge;
+import dev.firth.upkeep.Worker.Result;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
-/** Keeps one table's small files few. Two nodes that do so at once only waste work. */
+/**
+ * Plans the merges that keep one table's small files few, and hands them out in batches. Two nodes
+ * that do so at once only waste work.
+ */
 final class Compaction {
-  /** Each merged file's manifest entry, of up to a few kilobytes, is held until the commit. */
-  private static final int MERGES_PER_COMMIT = 4_096;
-
-  private static final long BYTES_PER_COMMIT = 256 << 20;
+  /** A batch is large if it has as many bytes as this many of the largest small files. */
+  private static final int LARGE_BATCH_FILES = 2;
 
   /**
    * A round reads and copies the entries of all the small files, so it waits until it can merge one
@@ -29,7 +33,8 @@ final class Compaction {
   private final Context context;
   private final Merger merger;
   private final Survey survey;
-  private final Leftovers leftovers;
+  private final Dispatcher dispatcher;
+  private final RunningBatches running;
   private final Throttle throttle;
 
   /** At the last survey: when it was, the table's live files, and those worth merging. */
@@ -47,16 +52,37 @@ final class Compaction {
   /** How much of the ring of partitions must still be surveyed before compaction can rest. */
   private double unsurveyed = 1;
 
-  Compaction(Context context, Merger merger, Leftovers leftovers, Throttle throttle) {
+  private Upkeep.Backlog backlog = Upkeep.Backlog.NONE;
+
+  /** Until when the table counts as one that gets large batches. */
+  private long busyUntilMs = Long.MIN_VALUE;
+
+  Compaction(Context context, Merger merger, Dispatcher dispatcher, Throttle throttle) {
     this.context = context;
     this.merger = merger;
-    this.leftovers = leftovers;
+    this.dispatcher = dispatcher;
+    this.running = new RunningBatches(context.owners());
     this.throttle = throttle;
     this.survey = new Survey(context);
   }
 
   static long liveFiles(Version version) {
     return version.manifests().stream().mapToLong(Manifest::liveFiles).sum();
+  }
+
+  Upkeep.Backlog backlog() {
+    return backlog;
+  }
+
+  boolean isBusy() {
+    return context.loop().nowMs() < busyUntilMs;
+  }
+
+  /** For a table whose compaction has been turned off. */
+  void rest() {
+    throttle.surveyed(0);
+    backlog = Upkeep.Backlog.NONE;
+    unsurveyed = 1;
   }
 
   /**
@@ -67,13 +93,16 @@ final class Compaction {
   CompletableFuture<Long> step(Version version, long changedMs, UpkeepRules rules) {
     int compactAt = rules.compactAt();
     survey.lookFor(rules.smallBytes());
+    if (running.release()) {
+      unsurveyed = 1;
+    }
     long lacking = lacking(compactAt) - (liveFiles(version) - liveFiles);
     long startMs = context.loop().nowMs();
     long settleMs = context.pace().settleMs();
     // Once a survey has found every partition settled, only a new version can give it more to do.
     boolean current = startMs - surveyedMs < settleMs || surveyedMs - changedMs > settleMs;
     if (unsurveyed <= 0 && lacking > 0 && current) {
-      return completedFuture(lacking);
+      return completedFuture(running.isEmpty() ? lacking : 0);
     }
     unsurveyed = unsurveyed <= 0 ? 1 : unsurveyed;
     return merger
@@ -83,8 +112,9 @@ final class Compaction {
                 survey
                     .next(version)
                     .thenCompose(slice -> plan(version, slice, rules))
-                    .thenCompose(merges -> compact(version, merges, startMs)))
-        .thenApply(_ -> unsurveyed > 0 ? 0 : lacking(compactAt));
+                    .thenCompose(
+                        merges -> handOut(Batch.split(version.table(), merges), rules, startMs)))
+        .thenApply(_ -> unsurveyed > 0 || !running.isEmpty() ? 0 : lacking(compactAt));
   }
 
   private long lacking(int compactAt) {
@@ -100,13 +130,15 @@ final class Compaction {
     Tiers tiers =
         new Tiers(
             version.table().schema().idToName().size(),
-            rules.smallBytes(),
+            rules,
             settledBeforeMs,
             context.loop().scale());
-    List<SmallFile> files =
+    Set<String> taken = running.uris();
+    Map<Boolean, List<SmallFile>> byTaken =
         survey.mergeable(version, slice).stream()
             .filter(file -> !Tiers.wouldOutlive(file, rules, context.loop().wallMs()))
-            .toList();
+            .collect(Collectors.partitioningBy(file -> taken.contains(file.uri())));
+    List<SmallFile> files = byTaken.getOrDefault(false, List.of());
     return context
         .loop()
         .background(() -> tiers.choose(files))
@@ -122,58 +154,83 @@ final class Compaction {
               boolean enough = chosen >= due(rules.compactAt());
               filesToLarge = tiers.filesToLarge(files);
               waiting = enough ? 0 : chosen;
-              return oneCommit(enough ? merges : merges.stream().filter(Merge::due).toList());
-            });
-  }
-
-  private static List<Merge> oneCommit(List<Merge> merges) {
-    List<Merge> taken = new ArrayList<>();
-    long bytes = 0;
-    for (Merge merge : merges) {
-      if (taken.size() < MERGES_PER_COMMIT && bytes < BYTES_PER_COMMIT) {
-        taken.add(merge);
-        bytes += merge.weight();
-      }
-    }
-    return taken;
-  }
-
-  private CompletableFuture<Void> compact(Version version, List<Merge> merges, long startMs) {
-    Merger.Job job = new Merger.Job(version.table(), context.owners().incarnation());
-    return merger
-        .run(job, merges)
-        .thenCompose(_ -> commit(job, startMs))
-        .whenComplete(
-            (_, error) -> {
-              survey.giveUpOn(job.unreadable());
-              if (error != null) {
+              List<SmallFile> pending = new ArrayList<>(byTaken.getOrDefault(true, List.of()));
+              merges.forEach(merge -> pending.addAll(merge.files()));
+              backlog = backlogOf(pending, slice);
+              List<Merge> due =
+                  merges.stream()
+                      .filter(merge -> enough || merge.due() || survey.isPassing(merge.files()))
+                      .toList();
+              if (survey.advance(slice, pending)) {
                 unsurveyed = 1;
-                leftovers.add(job.table().ref(), job.keys());
               }
+              return due;
             });
   }
 
-  private CompletableFuture<Void> commit(Merger.Job job, long startMs) {
-    if (job.merged().isEmpty()) {
+  private Upkeep.Backlog backlogOf(List<SmallFile> pending, Slice slice) {
+    long files = Math.min(survey.filesInView(), (long) (pending.size() / slice.share()));
+    double meanBytes = pending.stream().mapToLong(SmallFile::bytes).average().orElse(0);
+    return new Upkeep.Backlog(files, Math.round(files * meanBytes), survey.unseenManifests());
+  }
+
+  /**
+   * Large batches run side by side, on any node, while planning goes on. Other batches are waited
+   * for, one at a time: a small one is soon done, and one of very many files rewrites most of the
+   * manifests that any other would need.
+   */
+  private CompletableFuture<Void> handOut(List<Batch> batches, UpkeepRules rules, long startMs) {
+    if (batches.isEmpty()) {
       return Futures.done();
     }
-    List<LiveFile> removed =
-        job.merged().stream().flatMap(m -> m.inputs().stream()).map(SmallFile::live).toList();
-    List<NewFile> added = job.merged().stream().map(Merger.Merged::output).toList();
-    unsurveyed = 1;
-    return context
-        .files()
-        .rewrite(job.table().ref(), removed, added, job.incarnation())
+    Batch first = batches.getFirst();
+    boolean large =
+        first.bytes() * context.loop().scale() >= LARGE_BATCH_FILES * rules.smallBytes();
+    if (large) {
+      busyUntilMs = context.loop().nowMs() + context.pace().idleVisitMs();
+    }
+    if (!large || hasManyFiles(first)) {
+      return (large ? dispatcher.assign(List.of(first)) : dispatcher.assignSmall(first))
+          .thenCompose(assigned -> Futures.map(assigned, one -> follow(one, startMs)))
+          .whenComplete(
+              (results, error) -> {
+                if (error != null || results.stream().noneMatch(Result::fruitless)) {
+                  unsurveyed = 1;
+                }
+              })
+          .thenAccept(_ -> {});
+    }
+    return dispatcher
+        .assign(batches.stream().takeWhile(b -> !hasManyFiles(b)).limit(running.places()).toList())
         .thenAccept(
-            committed -> {
-              if (committed) {
-                throttle.compacted(removed.size() - added.size(), context.loop().nowMs() - startMs);
-                context.count("compactions", 1);
-                context.count("compacted_files", removed.size());
-                context.count("compacted_bytes", added.stream().mapToLong(NewFile::bytes).sum());
-              } else {
-                context.count("compactions_lost", 1);
+            assigned -> {
+              unsurveyed = assigned.size() < batches.size() ? 1 : unsurveyed;
+              for (Assignment one : assigned) {
+                running.add(one);
+                Futures.logFailure(
+                    follow(one, startMs),
+                    "Compacting %s on %s".formatted(first.table().ref().name(), one.node().name()));
               }
+            });
+  }
+
+  private static boolean hasManyFiles(Batch batch) {
+    return batch.files().count() > Survey.REMEMBERED_FILES;
+  }
+
+  private CompletableFuture<Result> follow(Assignment assignment, long startMs) {
+    return assignment
+        .result()
+        .thenApply(
+            result -> {
+              if (result.fruitless()) {
+                survey.letPass(assignment.batch().files());
+              }
+              survey.giveUpOn(result.unreadable());
+              if (result.fewerFiles() > 0) {
+                throttle.compacted(result.fewerFiles(), context.loop().nowMs() - startMs);
+              }
+              return result;
             });
   }
 }

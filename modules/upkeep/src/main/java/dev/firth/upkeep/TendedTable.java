@@ -13,14 +13,14 @@ import java.util.function.Function;
 
 /** A table name that this node looks after: what to do at each visit, and when to come again. */
 final class TendedTable {
-  /** Without streams, a merge of manifests costs a version, so fewer than this are left alone. */
   private static final long PLACE_BYTES = 1 << 20;
 
+  /** Without streams, a merge of manifests costs a version, so fewer than this are left alone. */
   private static final int MERGE_MANIFESTS_FROM = 50;
 
   private final Context context;
   private final TableName name;
-  private final Leftovers leftovers;
+  private final Dispatcher dispatcher;
   private final Compaction compaction;
   private final Retention retention;
   private final Function<String, CompletableFuture<Standing>> standingOf;
@@ -31,6 +31,7 @@ final class TendedTable {
   private long visitedMs;
   private long changedMs;
   private long sweepDueMs;
+  private boolean sweeping;
   private double filesPerMs;
   private boolean rateKnown;
 
@@ -38,12 +39,12 @@ final class TendedTable {
       Context context,
       TableName name,
       Merger merger,
-      Leftovers leftovers,
+      Dispatcher dispatcher,
       Function<String, CompletableFuture<Standing>> standingOf) {
     this.context = context;
     this.name = name;
-    this.leftovers = leftovers;
-    this.compaction = new Compaction(context, merger, leftovers, throttle);
+    this.dispatcher = dispatcher;
+    this.compaction = new Compaction(context, merger, dispatcher, throttle);
     this.retention = new Retention(context);
     this.standingOf = standingOf;
     this.changedMs = context.loop().nowMs();
@@ -52,6 +53,21 @@ final class TendedTable {
 
   Throttle throttle() {
     return throttle;
+  }
+
+  Upkeep.Backlog backlog() {
+    return compaction.backlog();
+  }
+
+  /**
+   * Whether to visit now. A node that lacks room only plans merges for others, and seldom but for
+   * its busy tables.
+   */
+  boolean mayVisit() {
+    boolean overdue =
+        sequence < 0 || context.loop().nowMs() - visitedMs >= context.pace().idleVisitMs();
+    return context.owners().hasRoomForUpkeep()
+        || ((overdue || compaction.isBusy()) && dispatcher.othersHaveRoom());
   }
 
   /** For how many ordinary tables a visit counts, as it holds the table's definition throughout. */
@@ -81,27 +97,44 @@ final class TendedTable {
     observe(version);
     UpkeepRules rules = UpkeepRules.of(table.properties(), table.schema());
     boolean streams = !version.committed().isEmpty();
-    CompletableFuture<Long> compacted = streams ? compact(version, rules) : mergeManifests(version);
-    if (context.loop().nowMs() < sweepDueMs) {
-      return compacted;
+    if (!context.owners().hasRoomForUpkeep()) {
+      return streams ? compact(version, rules) : completedFuture(context.pace().idleVisitMs());
     }
+    CompletableFuture<Long> compacted = streams ? compact(version, rules) : mergeManifests(version);
+    if (sweeping || context.loop().nowMs() < sweepDueMs) {
+      return compacted.thenApply(this::orSooner);
+    }
+    sweeping = true;
     sweepDueMs = context.loop().nowMs() + context.pace().sweepMs();
-    return Futures.both(
-        compacted,
-        sweep(version, rules, streams),
-        (waitMs, more) -> {
-          sweepDueMs = more ? context.loop().nowMs() : sweepDueMs;
-          return completedFuture(more ? Pace.SHORTEST_MS : waitMs);
-        });
+    CompletableFuture<Void> swept =
+        Futures.done()
+            .thenCompose(_ -> sweep(version, rules, streams))
+            .thenAccept(more -> sweepDueMs = more ? context.loop().nowMs() : sweepDueMs);
+    // A long sweep goes on by itself, so that compaction does not wait for it.
+    CompletableFuture<Void> awaited =
+        Futures.within(
+                context.loop(),
+                context.pace().glanceMs(),
+                "A sweep",
+                Futures.orLog(swept, "Upkeep of " + name).thenRun(() -> sweeping = false))
+            .exceptionally(_ -> null);
+    return Futures.both(compacted, awaited, (waitMs, _) -> completedFuture(orSooner(waitMs)));
+  }
+
+  private long orSooner(long waitMs) {
+    return sweeping || context.loop().nowMs() >= sweepDueMs ? Pace.SHORTEST_MS : waitMs;
   }
 
   private CompletableFuture<Long> compact(Version version, UpkeepRules rules) {
-    if (!version.held() && rules.compacts() && !leftovers.full()) {
+    if (version.held()) {
+      throttle.surveyed(0);
+      return completedFuture(context.pace().glanceMs());
+    }
+    if (rules.compacts()) {
       return compaction.step(version, changedMs, rules).thenApply(this::untilArrivalOf);
     }
-    throttle.surveyed(0);
-    Pace pace = context.pace();
-    return completedFuture(version.held() ? pace.glanceMs() : pace.idleVisitMs());
+    compaction.rest();
+    return completedFuture(context.pace().idleVisitMs());
   }
 
   private CompletableFuture<Long> mergeManifests(Version version) {

@@ -37,14 +37,15 @@ final class Tiers {
   private final long fileOverhead;
   private final long mostFiles;
   private final long smallBytes;
+  private final int enoughFiles;
   private final long settledBeforeMs;
 
-  /** A file of {@code smallBytes} or more will never be merged again. */
-  Tiers(int columns, long smallBytes, long settledBeforeMs, int scale) {
+  Tiers(int columns, UpkeepRules rules, long settledBeforeMs, int scale) {
     this.scale = scale;
     this.fileOverhead = (long) columns * COLUMN_BYTES;
     this.mostFiles = Math.clamp(MERGE_FOOTER_BYTES / fileOverhead, GROWTH, MERGE_FILES);
-    this.smallBytes = smallBytes;
+    this.smallBytes = rules.smallBytes();
+    this.enoughFiles = rules.enoughFiles();
     this.settledBeforeMs = settledBeforeMs;
   }
 
@@ -83,15 +84,20 @@ final class Tiers {
     boolean settled = oldestFirst.getLast().wallMs() < settledBeforeMs;
     List<SmallFile> rest = new ArrayList<>();
     long bytes = 0;
+    long largest = 0;
     for (SmallFile file : oldestFirst) {
       rest.add(file);
       bytes += bytes(file);
-      if (bytes >= LARGE_BYTES || rest.size() == mostFiles) {
-        boolean due = settled || bytes >= LARGE_BYTES / 2;
+      largest = Math.max(largest, bytes(file));
+      boolean enough =
+          rest.size() >= enoughFiles && bytes >= Math.max(smallBytes, GROWTH * largest);
+      if (enough || bytes >= LARGE_BYTES || rest.size() == mostFiles) {
+        boolean due = settled || enough || bytes >= LARGE_BYTES / 2;
         List<SmallFile> lowest = due || bytes < smallBytes ? rest : lowestTiers(rest);
         merges.add(merge(lowest.isEmpty() ? rest : lowest, due));
         rest = new ArrayList<>();
         bytes = 0;
+        largest = 0;
       }
     }
     // A settled partition is probably closed for good, but a table without any goes on growing.

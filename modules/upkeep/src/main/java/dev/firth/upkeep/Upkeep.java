@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.Peers;
 import dev.firth.store.Storage;
 import dev.firth.tables.CompactionPauses;
 import dev.firth.tables.Owners;
@@ -22,8 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compacts small files, drops rows that are too old, and finds orphaned files, in the tables that
- * this node tends. Nothing here is on the path of a write, and all of it waits while the node is
- * short of room. Used on the loop.
+ * this node tends. It also merges files for other nodes' tables. Nothing here is on the path of a
+ * write, and a node that is short of room leaves the merging to others. Used on the loop.
  */
 public final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
@@ -36,11 +37,22 @@ public final class Upkeep {
     RETIRED
   }
 
+  /**
+   * What a table's compaction has yet to do, as of its last survey.
+   *
+   * @param files those that are worth merging, or are being merged
+   * @param unseenManifests those that may list more such files, and have yet to be looked at
+   */
+  public record Backlog(long files, long bytes, long unseenManifests) {
+    static final Backlog NONE = new Backlog(0, 0, 0);
+  }
+
   private final Context context;
   private final Tables tables;
   private final Function<String, CompletableFuture<Standing>> standingOf;
   private final Merger merger;
-  private final Leftovers leftovers;
+  private final Worker worker;
+  private final Dispatcher dispatcher;
   private final Gate visits = new Gate(TABLES_AT_ONCE);
   private final Map<TableName, TendedTable> tended = new HashMap<>();
   private List<TableName> names = List.of();
@@ -52,6 +64,7 @@ public final class Upkeep {
       Storage storage,
       Tables tables,
       Owners owners,
+      Peers peers,
       Function<String, CompletableFuture<Standing>> standingOf,
       ByteBufAllocator allocator,
       long graceMs) {
@@ -60,7 +73,8 @@ public final class Upkeep {
     this.tables = tables;
     this.standingOf = standingOf;
     this.merger = new Merger(context, allocator);
-    this.leftovers = new Leftovers(context);
+    this.worker = new Worker(context, peers, merger);
+    this.dispatcher = new Dispatcher(context, peers, worker);
     tables.pauses().answerWith(this::pauseMs);
   }
 
@@ -72,11 +86,18 @@ public final class Upkeep {
   /** For good. A visit that is under way runs to its end. */
   public void stop() {
     stopped = true;
-    leftovers.stop();
+    worker.stop();
   }
 
   public Map<String, Long> counters() {
     return new TreeMap<>(context.counters());
+  }
+
+  /** Of the tables that this node tends. */
+  public Map<TableName, Backlog> backlogs() {
+    Map<TableName, Backlog> all = new HashMap<>();
+    tended.forEach((name, table) -> all.put(name, table.backlog()));
+    return all;
   }
 
   private void discover() {
@@ -104,7 +125,7 @@ public final class Upkeep {
 
   private void maybeAdopt(TableName name) {
     if (tends(name) && !tended.containsKey(name)) {
-      TendedTable table = new TendedTable(context, name, merger, leftovers, standingOf);
+      TendedTable table = new TendedTable(context, name, merger, dispatcher, standingOf);
       tended.put(name, table);
       after(context.loop().random().nextLong(context.pace().glanceMs()), () -> visit(name, table));
     }
@@ -118,10 +139,7 @@ public final class Upkeep {
     Futures.on(
         visits.run(
             table.places(),
-            () ->
-                stopped || !context.owners().hasRoomForUpkeep()
-                    ? completedFuture(Pace.SHORTEST_MS)
-                    : table.visit()),
+            () -> stopped || !table.mayVisit() ? completedFuture(Pace.SHORTEST_MS) : table.visit()),
         waitMs -> after(waitMs, () -> visit(name, table)),
         error -> {
           LOG.warn("Upkeep of {} failed, and will be tried again: {}", name, error.toString());

@@ -198,6 +198,14 @@ class CompactionTest {
   }
 
   @Test
+  void aTableThatSetsItsNumberOfFilesDoesNotWaitForALargeFile() {
+    new Engine(node, "firth.compaction.files", "12", "firth.compaction.small-bytes", "1000000");
+    flushes(60, 200_000);
+
+    assertThat(node.count("compacted_files")).isIn(48L, 60L);
+  }
+
+  @Test
   void aTableCanOptOut() {
     new Engine(node, "firth.compaction.enabled", "false");
     flushes(100, 10);

@@ -68,7 +68,14 @@ final class OneNode implements Owners, Peers {
     tables = new Tables(loop, storage, this, this, Map.of(), 16 << 20, graceMs);
     upkeep =
         new Upkeep(
-            loop, storage, tables, this, id -> completedFuture(standing(id)), allocator, graceMs);
+            loop,
+            storage,
+            tables,
+            this,
+            this,
+            id -> completedFuture(standing(id)),
+            allocator,
+            graceMs);
     tables.start();
     upkeep.start();
   }

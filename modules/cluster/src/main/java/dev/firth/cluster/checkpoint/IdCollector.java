@@ -61,14 +61,15 @@ public final class IdCollector {
   }
 
   /**
-   * Makes a pass a few times in each grace period, on one node of the cluster. The first comes
+   * Makes a pass a few times in each grace period, on one node of the cluster. The first few come
    * early, and so does the one after a pass that was unsure, or frequent takeovers would put off
    * collection for ever. The same node then sweeps up after retired incarnations, and enrolls the
    * others that have logs.
    */
   public static void start(Context context, Owners owners, long graceMs, Consumer<Member> enroll) {
     long periodMs = Math.clamp(graceMs / 4, MIN_PERIOD_MS, MAX_PERIOD_MS);
-    AtomicLong dueMs = new AtomicLong(context.loop().nowMs());
+    long bornMs = context.loop().nowMs();
+    AtomicLong dueMs = new AtomicLong(bornMs);
     if (periodMs / LOOKS_PER_PERIOD > MIN_PERIOD_MS) {
       // Rows that an old roster has left without an heir should not wait for the first pass.
       context
@@ -92,6 +93,7 @@ public final class IdCollector {
               if (startMs < dueMs.get() || !owners.tends(Packs.PREFIX)) {
                 return Futures.done();
               }
+              long waitMs = Math.min(periodMs, startMs - bornMs);
               IdCollector pass = new IdCollector(context);
               CompletableFuture<Void> collected = pass.run();
               // One table's damage fails the pass, and must not leave other tables' rows without an
@@ -100,7 +102,7 @@ public final class IdCollector {
                   .exceptionally(_ -> null)
                   .thenCompose(_ -> RetiredLogCleaner.sweep(context.storage(), enroll))
                   .thenCompose(_ -> collected)
-                  .thenRun(() -> dueMs.set(startMs + (pass.unsure ? 0 : periodMs)));
+                  .thenRun(() -> dueMs.set(startMs + (pass.unsure ? 0 : waitMs)));
             });
   }
 

@@ -41,6 +41,9 @@ import java.util.stream.IntStream;
  * this node's. So no bucket depends on anyone having seen an event: a write is enough to revive it.
  */
 public final class Directory {
+  /** An owner that is silent when its bucket is sought is a suspect this much later. */
+  private static final long SUSPICION_MS = 1_000;
+
   private final Context context;
   private final KnownTables tables;
   private final Ingest ingest;
@@ -233,10 +236,8 @@ public final class Directory {
       return assign(table, read);
     }
     if (roster.contains(owner) && !health.retired(owner)) {
-      if (health.suspect(owner)) {
-        soughtOfSuspects
-            .computeIfAbsent(owner, _ -> new LinkedHashSet<>())
-            .add(new BucketLoad.Key(read.table(), read.bucket()));
+      if (!noteIfSuspect(owner, read)) {
+        context.life().after(SUSPICION_MS, () -> noteIfSuspect(owner, read));
       }
       return completedFuture(read);
     }
@@ -249,6 +250,16 @@ public final class Directory {
               unlisted.accept(owner);
               return completedFuture(read);
             });
+  }
+
+  private boolean noteIfSuspect(Member owner, Read read) {
+    boolean suspect = health.suspect(owner);
+    if (suspect) {
+      soughtOfSuspects
+          .computeIfAbsent(owner, _ -> new LinkedHashSet<>())
+          .add(new BucketLoad.Key(read.table(), read.bucket()));
+    }
+    return suspect;
   }
 
   /** Only the head can tell whether the doubling that split this bucket is over. */

@@ -36,7 +36,7 @@ public final class Threads implements AutoCloseable {
   private final ExecutorService bulk = pool("bulk", Math.clamp(CORES, 2, 8), FLUSHES);
   private final ExecutorService parsers = pool("parse", Math.clamp(CORES / 2, 1, 4), NEW_WORK);
   private final ExecutorService readers = pool("readers", Math.clamp(CORES / 2, 1, 4), NEW_WORK);
-  private final ExecutorService background = pool("background", 1, NEW_WORK);
+  private final ExecutorService background = pool("background", Math.ceilDiv(CORES, 2), NEW_WORK);
   private final CpuMeter cpu = new CpuMeter();
   private final NettyLoop protocol = loopOn(protocolGroup);
   private final NettyLoop pulse = loopOn(pulseGroup);
@@ -131,11 +131,16 @@ public final class Threads implements AutoCloseable {
         cpu);
   }
 
-  /** Resting as long as the task ran holds background work to half a core. */
+  /**
+   * Background work may have half the cores. If the node needs more than the other half, each
+   * thread rests for as long as it ran.
+   */
   private void runThenRest(Runnable task) {
     long startNs = System.nanoTime();
     cpu.runInBackground(task);
-    LockSupport.parkNanos(System.nanoTime() - startNs);
+    if (CORES == 1 || cpu.lastBusy() > 0.5) {
+      LockSupport.parkNanos(System.nanoTime() - startNs);
+    }
   }
 
   private static ExecutorService pool(String name, int threads, int priority) {

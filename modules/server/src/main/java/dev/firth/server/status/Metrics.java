@@ -3,6 +3,7 @@ package dev.firth.server.status;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.cluster.NodeStatus;
+import dev.firth.cluster.NodeStatus.Compaction;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 
 /** A node's status in Prometheus's format. Any thread may call. */
 public final class Metrics {
@@ -82,7 +84,25 @@ public final class Metrics {
             "table_owned_buckets",
             "A table's buckets that this node owns.",
             status,
-            table -> table.owned().size()));
+            table -> table.owned().size()),
+        backlog("files", "A table's files that wait to be merged.", status, Compaction::files),
+        backlog("bytes", "Their size.", status, Compaction::bytes),
+        backlog(
+            "unseen_manifests",
+            "Manifests that may list more of them, and have yet to be looked at.",
+            status,
+            Compaction::unseenManifests));
+  }
+
+  private static MetricSnapshot backlog(
+      String unit, String help, NodeStatus status, ToLongFunction<Compaction> measure) {
+    GaugeSnapshot.Builder gauge =
+        GaugeSnapshot.builder().name(PREFIX + "compaction_backlog_" + unit).help(help);
+    for (Compaction table : status.compaction()) {
+      gauge.dataPoint(
+          point((double) measure.applyAsLong(table), Labels.of("table", table.table())));
+    }
+    return gauge.build();
   }
 
   private static MetricSnapshot gauge(String name, String help, double value) {

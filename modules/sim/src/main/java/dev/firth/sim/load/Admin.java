@@ -18,6 +18,10 @@ public final class Admin {
       INDEXED
           + ", \"firth.recent-snapshots\": \"1\", \"history.expire.max-snapshot-age-ms\": \"1\"";
   private static final String EARLY_THINNING = INDEXED + ", \"firth.recent-snapshots\": \"3\"";
+  private static final String EAGER_COMPACTION = ", \"firth.compaction.files\": \"8\"";
+
+  /** So that batches of a few files count as large, and are handed to other nodes. */
+  private static final String LARGE_BATCHES = ", \"firth.compaction.small-bytes\": \"4000\"";
 
   private final Api api;
   private final World world;
@@ -64,7 +68,10 @@ public final class Admin {
             ? ""
             : "{\"source-id\": 2, \"field-id\": 1000, \"name\": \"run\", \"transform\": \"%s\"}"
                 .formatted(transform);
-    String compaction = world.chance(0.6) ? ", \"firth.compaction.files\": \"8\"" : "";
+    String compaction = world.chance(0.6) ? EAGER_COMPACTION : "";
+    if (!compaction.isEmpty() && buckets % 2 == 0) {
+      compaction += LARGE_BATCHES;
+    }
     String table =
         """
         {"name": "%s", "schema": %s, "partition-spec": {"spec-id": 0, "fields": [%s]},

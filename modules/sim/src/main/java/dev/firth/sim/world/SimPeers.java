@@ -30,6 +30,9 @@ final class SimPeers implements Peers {
   public CompletableFuture<byte[]> call(
       String url, String operation, byte[] request, long timeoutMs) {
     world.trace(() -> "calls " + operation + " on " + url);
+    if (operation.equals("upkeep.merge")) {
+      world.mark("a merge is handed to another node");
+    }
     return fromLoop(
         () ->
             network.callLoosely(

@@ -1,9 +1,11 @@
 package dev.firth.tables.commit;
 
+import dev.firth.runtime.Futures;
 import dev.firth.tables.Definition;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Waves;
 import dev.firth.tables.manifest.Entries;
+import dev.firth.tables.manifest.Entry;
 import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestBuilder;
@@ -12,12 +14,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 
 /** Copies manifests' entries into new manifests, on the node's background share of the CPU. */
 final class ManifestCopier {
   /** The most manifest bytes that go into one new manifest. */
   private static final long TARGET_BYTES = 8 << 20;
+
+  /** So many settled files are worth a manifest of their own. */
+  private static final int SETTLED_FILES = 256;
 
   private final Context context;
   private final Definition table;
@@ -63,9 +70,20 @@ final class ManifestCopier {
    * @param removed the URIs of the files to mark deleted
    */
   CompletableFuture<Manifest> copy(List<Manifest> run, Set<String> removed, List<Entries> added) {
+    return copy(run, removed, added, _ -> false).thenApply(List::getFirst);
+  }
+
+  /**
+   * As the other {@code copy}, but if many of the files that stay are settled, they go into a
+   * second manifest. Otherwise each compaction would copy the results of all the earlier ones.
+   */
+  CompletableFuture<List<Manifest>> copy(
+      List<Manifest> run, Set<String> removed, List<Entries> added, Predicate<DataFile> settled) {
     return Waves.flatMap(
             run, Waves.RECORDS, m -> context.heads().bytes(m.uri()).thenApply(List::of))
-        .thenCompose(files -> write(run, files, removed, added));
+        .thenCompose(
+            files -> context.loop().background(() -> fill(run, files, removed, added, settled)))
+        .thenCompose(builders -> Futures.map(builders, this::store));
   }
 
   /** Writes one manifest in the place of each run. */
@@ -79,34 +97,51 @@ final class ManifestCopier {
             });
   }
 
-  private CompletableFuture<Manifest> write(
-      List<Manifest> run, List<byte[]> files, Set<String> removed, List<Entries> added) {
+  private List<ManifestBuilder> fill(
+      List<Manifest> run,
+      List<byte[]> files,
+      Set<String> removed,
+      List<Entries> added,
+      Predicate<DataFile> settled) {
     PartitionSpec spec =
         table.specWithItsColumns(
             run.isEmpty() ? added.getFirst().specId() : run.getFirst().specId());
+    ManifestBuilder main = new ManifestBuilder(spec, snapshotId);
+    ManifestBuilder apart = new ManifestBuilder(spec, snapshotId);
+    List<Entry> held = new ArrayList<>();
+    for (int i = 0; i < run.size(); i++) {
+      EntryFormat.read(
+          files.get(i),
+          run.get(i),
+          spec,
+          entry -> {
+            if (removed.contains(entry.file().location())) {
+              main.delete(entry);
+              return;
+            }
+            Entry sound = SoundBounds.of(entry, table.schema(), spec);
+            if (!settled.test(entry.file())) {
+              main.keep(sound);
+              return;
+            }
+            held.add(sound);
+            if (apart.files() + held.size() >= SETTLED_FILES) {
+              held.forEach(apart::keep);
+              held.clear();
+            }
+          });
+    }
+    held.forEach(main::keep);
+    added.forEach(main::add);
+    return apart.files() == 0 ? List.of(main) : List.of(main, apart);
+  }
+
+  private CompletableFuture<Manifest> store(ManifestBuilder builder) {
     String key = Keys.meta(table.ref().uuid(), deadline, context.loop().nonce(), Keys.MANIFEST);
     String uri = context.storage().uri(key);
     return context
         .loop()
-        .background(
-            () -> {
-              ManifestBuilder builder = new ManifestBuilder(spec, snapshotId);
-              for (int i = 0; i < run.size(); i++) {
-                EntryFormat.read(
-                    files.get(i),
-                    run.get(i),
-                    spec,
-                    entry -> {
-                      if (removed.contains(entry.file().location())) {
-                        builder.delete(entry);
-                      } else {
-                        builder.keep(SoundBounds.of(entry, table.schema(), spec));
-                      }
-                    });
-              }
-              added.forEach(builder::add);
-              return builder.build(uri);
-            })
+        .background(() -> builder.build(uri))
         .thenCompose(
             built -> context.storage().put(key, built.file()).thenApply(_ -> built.manifest()));
   }

@@ -6,6 +6,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
+import dev.firth.tables.DataKey;
+import dev.firth.tables.Definition;
 import dev.firth.tables.TableFiles;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Heads;
@@ -32,15 +34,20 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
 import org.jspecify.annotations.Nullable;
 
 /** Tables as compaction and retention see them. */
 public final class Rewrites implements TableFiles {
-  /** A rewrite starts again when a merge takes one of its manifests first. */
-  private static final int ATTEMPTS = 8;
+  /**
+   * A rewrite starts again when a merge of manifests, or one of the table's other rewrites, takes
+   * one of its manifests first.
+   */
+  private static final int ATTEMPTS = 32;
 
   /** A rewrite that is ready waits so long for an engine, and is then thrown away. */
   private static final long MOST_HELD_MS = 120_000;
@@ -317,12 +324,11 @@ public final class Rewrites implements TableFiles {
           added.stream()
               .map(NewFile::entry)
               .collect(Collectors.groupingBy(Entries::specId, TreeMap::new, Collectors.toList()));
+      Predicate<DataFile> settled = added.isEmpty() ? _ -> false : settledIn(version.table());
       Function<List<Manifest>, CompletableFuture<List<Manifest>>> copy =
           run -> {
             List<Entries> files = unplaced.remove(run.getFirst().specId());
-            return copier
-                .copy(run, removedUris, files == null ? List.of() : files)
-                .thenApply(List::of);
+            return copier.copy(run, removedUris, files == null ? List.of() : files, settled);
           };
       return Waves.flatMap(ManifestCopier.split(suspects), 1, copy)
           .thenCompose(
@@ -338,6 +344,16 @@ public final class Rewrites implements TableFiles {
                     : Optional.empty();
               });
     }
+  }
+
+  /** The files that no compaction will take. */
+  private Predicate<DataFile> settledIn(Definition table) {
+    long smallBytes =
+        UpkeepRules.of(table.properties(), table.schema()).smallBytes() / context.loop().scale();
+    String prefix = context.storage().uri(table.dataPrefix());
+    return file ->
+        file.fileSizeInBytes() >= smallBytes
+            || DataKey.parse(prefix, file.location()).map(DataKey::full).orElse(true);
   }
 
   /**

@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  * What a table's properties ask of compaction and retention.
  *
  * @param compactAt how many files that are worth merging make a compaction
+ * @param enoughFiles so many are merged without waiting to fill a large file, if the result is not
+ *     small. Only a table that sets {@code compactAt} itself has such a number.
  * @param smallBytes the size from which a file is never rewritten
  */
 public record UpkeepRules(
-    boolean compacts, int compactAt, long smallBytes, Optional<MaxAge> maxAge) {
+    boolean compacts, int compactAt, int enoughFiles, long smallBytes, Optional<MaxAge> maxAge) {
   public static final String COMPACTION = "firth.compaction.enabled";
   public static final String COMPACTION_FILES = "firth.compaction.files";
   public static final String COMPACTION_SMALL_BYTES = "firth.compaction.small-bytes";
@@ -90,6 +92,7 @@ public record UpkeepRules(
     return new UpkeepRules(
         enabled.equals("true"),
         (int) Settings.number(properties, COMPACTION_FILES, USUAL_FILES, MOST_FILES),
+        (int) Settings.number(properties, COMPACTION_FILES, Integer.MAX_VALUE, MOST_FILES),
         Settings.number(properties, COMPACTION_SMALL_BYTES, USUAL_SMALL_BYTES, MOST_SMALL_BYTES),
         maxAge(properties, schema));
   }
