@@ -32,6 +32,7 @@ def test_engines_read_and_expire_thinned_history(
         "firth.bucket-key": "robot",
         "firth.compaction.files": "2",
         "firth.recent-snapshots": "1",
+        "firth.large-manifest-files": "1",
     }
     schema = pa.schema([("robot", pa.string()), ("n", pa.int32())])
     loaded = cluster.catalog().create_table(table, schema, properties=properties)
@@ -82,6 +83,19 @@ def test_engines_read_and_expire_thinned_history(
         assert spark.table(f"firth.{table}.history").collect()
         assert len(loaded.inspect.history()) == len(log)
 
-    loaded.refresh().maintenance.expire_snapshots().older_than(datetime.now(UTC)).commit()
+        for _ in range(2):
+            write(1)
+            loaded.refresh().maintenance.expire_snapshots().older_than(datetime.now(UTC)).commit()
+        assert stream("from-root") == written
+
+    roots = [
+        s
+        for s in loaded.refresh().snapshots()
+        if s.summary and s.summary["firth.synthetic"] == "root"
+    ]
+    assert any("-of-" in manifest.manifest_path for manifest in roots[-1].manifests(loaded.io))
+    rooted = sorted(loaded.scan(snapshot_id=roots[-1].snapshot_id).to_arrow()["n"].to_pylist())
+    assert rooted == written[: len(rooted)]
+    assert len(rooted) > 2
     assert sorted(loaded.refresh().scan().to_arrow()["n"].to_pylist()) == written
     assert loaded.scan(snapshot_id=place).count() == 2

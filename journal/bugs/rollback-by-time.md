@@ -21,4 +21,6 @@ A table that starts to take streams is thinned to 200 from then on, in the usual
 
 The other half of the finding stays: a stream from a time in a gap begins at the joined append, and gets the rows from both sides of that time. It is now a term of R4, and its test asserts that no later row is missed or doubled.
 
+With default settings and Spark, a table of 399 imports was then rolled back to just after its tenth, and had 10 rows.
+
 **Tests:** `TimeTravelTest`.
