@@ -1,5 +1,8 @@
 package dev.firth.cluster;
 
+import dev.firth.cluster.ingest.Coordination;
+import dev.firth.cluster.ingest.Ingest;
+import dev.firth.ids.StoredWriteIds;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
@@ -10,6 +13,8 @@ import dev.firth.store.PutResult;
 import dev.firth.store.Storage;
 import dev.firth.store.Store;
 import dev.firth.tables.StreamTable;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -19,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 
@@ -49,6 +55,34 @@ public final class Fixtures {
   }
 
   /** A table of two buckets, whose rows can be logged but not flushed. */
+  /** An owner of buckets that is sent no writes to coordinate. */
+  public static Ingest ingest(Context context) {
+    var ids = new StoredWriteIds(context.loop(), context.storage(), context.self().id(), 1 << 20);
+    return new Ingest(context, ids, () -> true, _ -> new NoCoordination());
+  }
+
+  private static final class NoCoordination implements Coordination {
+    @Override
+    public void add(Share sent, Share sorted, Consumer<Answer> callback) {
+      throw new AssertionError(sent.id() + " is not a plain write");
+    }
+
+    @Override
+    public boolean has(long ticket) {
+      return false;
+    }
+
+    @Override
+    public boolean isEmpty() {
+      return true;
+    }
+
+    @Override
+    public boolean isBackedUp() {
+      return false;
+    }
+  }
+
   public static KnownTable table(TableRef ref) {
     StreamLayout layout = new StreamLayout(Map.of(), 0, PartitionSpec.unpartitioned(), 1, 2);
     return new KnownTable(

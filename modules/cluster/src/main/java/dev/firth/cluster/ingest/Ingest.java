@@ -242,11 +242,6 @@ public final class Ingest {
     return log;
   }
 
-  /** For how long shares have waited their turn, if waiting on is of any use. */
-  public long waitedMs() {
-    return log.inDoubt() ? 0 : admission.longestWaitMs();
-  }
-
   /** Notes that shares now wait this long before they are read from their connections. */
   public void readLate(long delayMs) {
     admission.readLate(delayMs);

@@ -9,7 +9,6 @@ import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.Writes;
 import dev.firth.cluster.flush.Backlog;
 import dev.firth.ids.IdSnapshot;
-import dev.firth.ids.StoredWriteIds;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.wire.Answer;
@@ -38,9 +37,7 @@ class AdmissionTest {
   private final ManualLoop loop = new ManualLoop(1);
   private final HoldingStore store = new HoldingStore(loop);
   private final Context context = Fixtures.context(loop, store, "owner");
-  private final Ingest ingest =
-      new Ingest(
-          context, new StoredWriteIds(loop, context.storage(), "owner", 1 << 20), () -> true);
+  private final Ingest ingest = Fixtures.ingest(context);
   private final OwnedBucket bucket = adopt(1, 0);
   private final Backlog.Account ballast = adopt(9, 0).table().account();
   private final Map<String, ErrorCode> refused = new LinkedHashMap<>();
@@ -58,7 +55,6 @@ class AdmissionTest {
     send("b", "a");
     loop.advance(800);
     assertThat(bucket.nextOffset()).isZero();
-    assertThat(ingest.waitedMs()).isEqualTo(800);
 
     setRoom(MB);
     send("c", "b");
@@ -202,7 +198,6 @@ class AdmissionTest {
     loop.advance(Timeouts.HANDOFF_MS - 6_000);
 
     assertThat(refused).isEqualTo(Map.of("a", ErrorCode.OVERLOADED, "b", ErrorCode.OVERLOADED));
-    assertThat(ingest.waitedMs()).isZero();
   }
 
   @Test

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.firth.ids.Digest;
-import dev.firth.ids.Sighting;
 import dev.firth.rows.JsonRows;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.Spellings;
@@ -57,7 +56,7 @@ class MapOrderTest {
 
   @Test
   void theChecksumOfRowsThatWereLoggedUnsortedStillMatches() {
-    Sighting first = new Sighting.Recent(0, 2, 0, Digest.of(unsorted.rows()));
+    List<Digest> first = List.of(new Digest(0, Digest.of(unsorted.rows())));
 
     assertThat(new Repeats().compare(LAYOUT, unsorted, sorted, first))
         .isEqualTo(Repeats.Verdict.RETRY);

@@ -6,12 +6,10 @@ import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.ids.Digest;
-import dev.firth.ids.Sighting;
 import dev.firth.rows.JsonRows;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Crc;
-import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
@@ -47,7 +45,7 @@ class RepeatsTest {
   @Test
   void anOldDigestTellsARetryFromOtherRowsInAnySchema() {
     for (int firstSchema = 0; firstSchema < 2; firstSchema++) {
-      Sighting first = stored(split(rows(3, 7), firstSchema, 1).getFirst());
+      List<Digest> first = stored(split(rows(3, 7), firstSchema, 1).getFirst());
       for (int schema = 0; schema < 2; schema++) {
         assertThat(isRetry(split(rows(3, 7), schema, 1).getFirst(), first)).isTrue();
         assertThat(isRetry(split(rows(3, 8), schema, 1).getFirst(), first)).isFalse();
@@ -59,14 +57,14 @@ class RepeatsTest {
   @Test
   void aCrcThatAnEarlierReleaseStoredStillTellsARetry() {
     int crc = Crc.of(split(rows(3, 7), 0, 1).getFirst().rows());
-    Sighting first = new Sighting.Old(List.of(new Digest(0, Digest.Kind.CRC32C, crc, 0)));
+    List<Digest> first = List.of(new Digest(0, Digest.Kind.CRC32C, crc, 0));
     assertThat(isRetry(split(rows(3, 7), 1, 1).getFirst(), first)).isTrue();
     assertThat(isRetry(split(rows(3, 8), 1, 1).getFirst(), first)).isFalse();
   }
 
   @Test
   void anIdWithoutADigestProvesNoDuplicate() {
-    assertThat(isRetry(split(rows(1, 1), 0, 1).getFirst(), new Sighting.Old(List.of()))).isFalse();
+    assertThat(isRetry(split(rows(1, 1), 0, 1).getFirst(), List.of())).isFalse();
   }
 
   /** A digest says nothing of the bucket, the offset or the number of buckets. */
@@ -83,37 +81,10 @@ class RepeatsTest {
     }
   }
 
-  /** Half of a share cannot be compared alone. Its sender can always make the whole again. */
-  @Test
-  void eachHalfOfADividedShareIsJudgedByTheWriteSplitAsItFirstWas() {
-    List<Share> first = split(rows(100, 7), 0, 3);
-    List<Share> halves = split(rows(100, 7), 1, 6);
-    assertThat(halves).hasSize(6);
-    for (Share half : halves) {
-      int parent = half.bucket() % 3;
-      Sighting inherited = stored(first.get(parent));
-      assertThat(isRetry(half, inherited)).isFalse();
-      assertThat(isRetry(split(rows(100, 7), 1, 3).get(parent), inherited)).isTrue();
-      assertThat(isRetry(split(rows(100, 8), 1, 3).get(parent), inherited)).isFalse();
-    }
-  }
-
-  /** These shares do not say whether they are whole, as those of release 0.1.0 do not. */
-  @Test
-  void aSilentSendersOtherRowsAreRefusedUnderAnInheritedIdWithACodeThatItKnows() {
-    Share first = split(rows(1, 7), 0, 3).getFirst();
-    Sighting inherited =
-        new Sighting.Old(List.of(new Digest(0, Digest.Kind.XXH64, Digest.of(first.rows()), 3)));
-
-    assertThat(isRetry(split(rows(1, 7), 1, 6).getFirst(), inherited)).isTrue();
-    var verdict = new Repeats().compare(layout(6), split(rows(1, 8), 1, 6).getFirst(), inherited);
-    assertThat(Repeats.refusal(verdict, "id", "a bucket").code()).isEqualTo(ErrorCode.CONFLICT);
-  }
-
   @Test
   void aFloatIsComparedWithTheDoubleOfAFirstTry() {
     String row = "{\"key\": 1, \"f\": %s}";
-    Sighting first = stored(split(row.formatted(0.5), 1, 1).getFirst());
+    List<Digest> first = stored(split(row.formatted(0.5), 1, 1).getFirst());
 
     assertThat(isRetry(split(row.formatted(0.5), 0, 1).getFirst(), first)).isTrue();
     assertThat(new Repeats().compare(layout(1), split(row.formatted(0.7), 0, 1).getFirst(), first))
@@ -137,11 +108,11 @@ class RepeatsTest {
         .toList();
   }
 
-  private static Sighting stored(Share first) {
-    return new Sighting.Old(List.of(new Digest(first.schemaId(), Digest.of(first.rows()))));
+  private static List<Digest> stored(Share first) {
+    return List.of(new Digest(first.schemaId(), Digest.of(first.rows())));
   }
 
-  private static boolean isRetry(Share share, Sighting first) {
+  private static boolean isRetry(Share share, List<Digest> first) {
     return new Repeats().compare(layout(1), share, first) == Repeats.Verdict.RETRY;
   }
 }

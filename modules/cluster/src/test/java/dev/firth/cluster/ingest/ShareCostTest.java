@@ -8,8 +8,8 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Fixtures;
 import dev.firth.cluster.Fixtures.HoldingStore;
 import dev.firth.cluster.FlowLimits;
+import dev.firth.cluster.log.Entry;
 import dev.firth.ids.IdSnapshot;
-import dev.firth.ids.StoredWriteIds;
 import dev.firth.rows.BucketRows;
 import dev.firth.rows.JsonRows;
 import dev.firth.rows.PartitionLimits;
@@ -36,9 +36,7 @@ class ShareCostTest {
 
   private final ManualLoop loop = new ManualLoop(1);
   private final Context context = Fixtures.context(loop, new HoldingStore(loop), "owner");
-  private final Ingest ingest =
-      new Ingest(
-          context, new StoredWriteIds(loop, context.storage(), "owner", 1 << 20), () -> true);
+  private final Ingest ingest = Fixtures.ingest(context);
 
   @Test
   void nullItemsTakeRoomForEveryColumnUnderThem() {
@@ -57,7 +55,7 @@ class ShareCostTest {
     long before = ingest.backlog().room();
 
     OwnedTable table = own(layout);
-    table.owe(table.append(share(layout, json), 1, 0), 0);
+    table.append(share(layout, json), 1, 0, Entry.NO_DIGEST);
 
     assertThat(before - ingest.backlog().room())
         .isGreaterThan((long) ITEMS * COLUMNS / FlowLimits.CELLS_PER_BYTE);

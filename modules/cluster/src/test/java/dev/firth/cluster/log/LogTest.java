@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -199,7 +200,9 @@ class LogTest {
     Part unknown = loop.await(heir.seal(0, 1)).parts().getFirst();
 
     replace(good);
-    loop.await(heir.rows(TABLE, 0).exceptionally(_ -> List.of()));
+    loop.await(
+        heir.rows(TABLE, List.of(new PartRef(new PartId(0, 0), Map.of())))
+            .exceptionally(_ -> List.of()));
 
     assertThatThrownBy(() -> loop.await(heir.rows(unknown))).hasMessageContaining("is corrupt");
   }
@@ -231,7 +234,13 @@ class LogTest {
     byte[] bytes = new byte[size];
     loop.random().nextBytes(bytes);
     ByteBuffer rows = ByteBuffer.wrap(bytes);
-    log.append(table, new Share(table, 0, "é:" + offset, Place.ALONE, 0, 1, rows), 1, offset, 0);
+    log.append(
+        table,
+        new Share(table, 0, "é:" + offset, Place.ALONE, 0, 1, rows),
+        1,
+        offset,
+        Entry.NO_DIGEST,
+        0);
     log.answer(new Answer.Ack(0, 1, offset++, 1, false, ""), answers::add);
     return bytes;
   }

@@ -91,7 +91,7 @@ class LongLogTest {
 
   private static void append(LogWriter log, TableRef table, int offset) {
     Share share = new Share(table, 0, "w:" + offset, Place.ALONE, 0, 1, rows(offset));
-    log.append(table, share, 1, offset, 0);
+    log.append(table, share, 1, offset, Entry.NO_DIGEST, 0);
   }
 
   private static ByteBuffer rows(int offset) {

@@ -8,7 +8,6 @@ import dev.firth.cluster.Fixtures.HoldingStore;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.placement.Capacity.Report;
 import dev.firth.ids.IdSnapshot;
-import dev.firth.ids.StoredWriteIds;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.runtime.Peers;
@@ -29,9 +28,7 @@ class OffersTest {
   private final ManualLoop loop = new ManualLoop(1);
   private final Context context =
       Fixtures.context(loop, new HoldingStore(loop), "target", new Loopback());
-  private final Ingest ingest =
-      new Ingest(
-          context, new StoredWriteIds(loop, context.storage(), "target", 1 << 20), () -> true);
+  private final Ingest ingest = Fixtures.ingest(context);
   private final Offers offers = new Offers(context, ingest, null);
   private final Report empty = offers.demand().report();
 

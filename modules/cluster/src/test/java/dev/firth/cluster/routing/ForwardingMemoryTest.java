@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
-import dev.firth.wire.Siblings;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
@@ -32,21 +31,5 @@ class ForwardingMemoryTest {
     assertThat(memory.room("other", FLOODED)).isGreaterThan(9 << 20);
     held.forEach(callback -> callback.accept(Answer.PONG));
     assertThat(memory.room("silent", FLOODED)).isEqualTo(60 << 20);
-  }
-
-  @Test
-  void aWriteThatHasBeenLetInIsLetInWhole() {
-    ForwardingMemory memory = new ForwardingMemory(9 << 20);
-    Share share = new Share(FLOODED, 0, "w", Place.ALONE, 0, 1, ByteBuffer.allocate(4 << 20));
-    List<Consumer<Answer>> held = new ArrayList<>();
-    for (int n = 0; n < 8; n++) {
-      assertThat(memory.admits("owner", share.among(new Siblings(1, 8)))).isTrue();
-      held.add(memory.hold("owner", share.among(new Siblings(1, 8)), _ -> {}));
-    }
-
-    assertThat(memory.admits("owner", share.among(new Siblings(2, 8)))).isFalse();
-    held.forEach(callback -> callback.accept(Answer.PONG));
-    held.add(memory.hold("owner", share.with(ByteBuffer.allocate(7 << 20)), _ -> {}));
-    assertThat(memory.admits("owner", share.among(new Siblings(1, 8)))).isFalse();
   }
 }
