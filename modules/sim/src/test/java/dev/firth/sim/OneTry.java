@@ -1,6 +1,7 @@
 package dev.firth.sim;
 
 import dev.firth.sim.check.Write;
+import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
@@ -27,11 +28,12 @@ final class OneTry {
 
   static Share share(Story story, String id, int bucket, Place place) {
     StreamTable table = story.table;
+    String atHome = Stream.atHome(id, bucket);
     Write write =
         story
             .rig
             .ledger()
-            .newWrite(table.ref().uuid(), bucket, table.layout().buckets(), id, 1, null);
+            .newWrite(table.ref().uuid(), bucket, table.layout().buckets(), atHome, 1, null);
     RowWriter row = new RowWriter(32);
     int bitmap = row.putBitmap(3);
     List.of(0, 1, 2).forEach(column -> row.setPresent(bitmap, column));
@@ -41,7 +43,7 @@ final class OneTry {
     Share share =
         new Share(table.ref(), bucket, write.id(), place, 0, 1, row.bytes())
             .on(new Basis(table.layout().revision(), 0, Basis.Claim.NEW));
-    story.rig.ledger().sending(write, place.ticket());
+    story.rig.ledger().sending(List.of(write), place.ticket());
     return share;
   }
 }

@@ -59,7 +59,16 @@ class SeedsTest {
     Seeds seeds = requirePass(Seeds.run(-WHOLE_SEEDS, WHOLE_SEEDS, THREADS, Duration.ofDays(1), 1));
 
     assertThat(seeds.reached().keySet())
-        .contains("a round is committed", "a logged round is aborted", "a table is doubled");
+        .contains(
+            "a bundle is committed",
+            "a logged bundle is aborted",
+            "heirs commit a bundle",
+            "heirs abort a bundle",
+            "an abort lowers later offsets",
+            "an ID is claimed in its home",
+            "a write loses a race for its ID",
+            "other keys under a used ID are refused",
+            "a table is doubled");
   }
 
   @ParameterizedTest

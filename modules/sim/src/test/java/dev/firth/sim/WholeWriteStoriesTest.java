@@ -2,6 +2,7 @@ package dev.firth.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.sim.check.SegmentView;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Mishap;
 import dev.firth.sim.faults.Step;
@@ -9,13 +10,8 @@ import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
-import dev.firth.sim.world.Network;
 import dev.firth.sim.world.Request;
 import dev.firth.tables.Ticks;
-import dev.firth.wire.Answer;
-import dev.firth.wire.Place;
-import dev.firth.wire.Share;
-import dev.firth.wire.Siblings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,9 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A write of several keys is a share for each of their buckets. A version has all or none. */
+/** A version has all rows of a write of several keys, or none. */
 final class WholeWriteStoriesTest {
-  private static final String ROUNDS = "rounds/";
 
   /** A client that writes to some buckets at once, and to one of them alone in between. */
   private static final class Writer {
@@ -72,8 +67,8 @@ final class WholeWriteStoriesTest {
     return writer;
   }
 
-  private static boolean commitsRound(Request request) {
-    return request.writes() && request.key().startsWith(ROUNDS);
+  private static boolean beginsBundle(Request request) {
+    return Step.of(request) == Step.SEGMENT && SegmentView.notes(request.body(), "begin");
   }
 
   @Test
@@ -83,87 +78,31 @@ final class WholeWriteStoriesTest {
     writer.writeFor(20 * Ticks.TICK_MS, 50);
 
     writer.end();
-    assertThat(writer.story.count("a round is committed")).isPositive();
-    assertThat(writer.story.count("a logged round is aborted")).isZero();
+    assertThat(writer.story.count("a bundle is committed")).isPositive();
+    assertThat(writer.story.count("a logged bundle is aborted")).isZero();
   }
 
+  /** A repeat is answered in its turn, and what follows it does not overtake what precedes it. */
   @Test
-  void aWriteThatIsStillArrivingIsNotTurnedBack() {
-    Writer writer = new Writer(new Story(1, 4), 4);
-    Story story = writer.story;
-    writer.streams.forEach(Stream::patient);
-
-    List<Write> shares = WholeWrite.send(writer.streams, "slow", () -> story.world.run(4_000));
-    story.until(() -> shares.stream().allMatch(Write::visible));
-
-    assertThat(story.count("a share of a whole write is turned back")).isZero();
-  }
-
-  /** Its siblings' answers arrived after it was sent again, so they will never come. */
-  @Test
-  void aRepeatedShareWaitsForItsTurnAndNotForItsSiblings() {
-    Story story = new Writer(new Story(1, 4), 4).story;
-    Host owner = story.owner(0);
-    Share old = OneTry.share(story, "old", 0, Place.ALONE);
-    Answer first = story.await(then -> OneTry.send(owner, old, then));
-    Siblings pair = new Siblings(100, 2);
-    List<Answer> answers = new ArrayList<>();
-
-    for (Share share :
-        List.of(
-            OneTry.share(story, "new", 0, new Place(1, null, Place.NO_TICKET)).among(pair),
-            old.at(new Place(2, "new", 1)).among(new Siblings(200, 2)),
-            OneTry.share(story, "new", 1, new Place(3, null, Place.NO_TICKET)).among(pair))) {
-      OneTry.send(owner, share, answers::add);
-      story.world.run(100);
+  void repeatsInAPipelineKeepItsOrder() {
+    Writer writer = acrossThreeOwners(1);
+    for (int n = 0; n < 20; n++) {
+      writer.writeFor(200);
+      writer.streams.forEach(Stream::repeatInLine);
     }
-    story.world.run(1_000);
+    writer.end();
 
-    assertThat(first).isInstanceOf(Answer.Ack.class);
-    assertThat(answers).hasSize(3).allMatch(Answer.Ack.class::isInstance);
+    assertThat(writer.story.count("a stream is told that it is out of order")).isZero();
   }
 
   @Test
-  void aRepeatWhoseSiblingsAreAllThereLetsNoLaterWriteOvertake() {
-    Story story = new Writer(new Story(1, 16), 16).story;
-    int far =
-        IntStream.range(1, 16)
-            .filter(b -> story.owner(b) != story.owner(0))
-            .findFirst()
-            .orElseThrow();
-    Siblings again = new Siblings(200, 2);
-    List<Share> old =
-        List.of(
-            OneTry.share(story, "old", 0, Place.ALONE),
-            OneTry.share(story, "old", far, Place.ALONE));
-    old.forEach(
-        share ->
-            story.<Answer>await(then -> OneTry.send(story.owner(share.bucket()), share, then)));
-    List<String> answered = new ArrayList<>();
-
-    for (Share share :
-        List.of(
-            OneTry.share(story, "waits", 0, Place.first(1)).among(new Siblings(100, 2)),
-            old.get(0).at(new Place(2, "waits", 1)).among(again),
-            OneTry.share(story, "later", 0, new Place(3, "old", 2)),
-            old.get(1).at(Place.first(4)).among(again))) {
-      OneTry.send(
-          story.owner(share.bucket()), share, _ -> answered.add(share.id() + share.bucket()));
-      story.world.run(100);
-    }
-    story.world.run(2_000);
-
-    assertThat(answered).containsExactly("old" + far);
-  }
-
-  @Test
-  void aWriteWithOneOwnerNeedsNoRound() {
+  void aWriteWithOneOwnerNeedsNoBundle() {
     Writer writer = new Writer(new Story(1, 4), 4);
 
     writer.writeFor(5 * Ticks.TICK_MS);
 
     writer.end();
-    assertThat(writer.story.count("a round is committed")).isZero();
+    assertThat(writer.story.count("a bundle is committed")).isZero();
   }
 
   @ParameterizedTest
@@ -182,11 +121,11 @@ final class WholeWriteStoriesTest {
 
   @ParameterizedTest
   @EnumSource
-  void theSequencerFailsAsItCommitsARound(Mishap mishap) {
+  void theCoordinatorFailsAsItBeginsABundle(Mishap mishap) {
     Writer writer = acrossThreeOwners(3);
     writer.writeFor(2_000);
 
-    writer.story.faults.trap(WholeWriteStoriesTest::commitsRound, mishap, 8_000);
+    writer.story.faults.trap(WholeWriteStoriesTest::beginsBundle, mishap, 8_000);
     writer.writeFor(12_000);
 
     writer.end();
@@ -195,7 +134,7 @@ final class WholeWriteStoriesTest {
 
   @ParameterizedTest
   @ValueSource(longs = {0, 60, 120, 180, 240, 300})
-  void allNodesDieInTheMiddleOfARound(long afterMs) {
+  void allNodesDieInTheMiddleOfABundle(long afterMs) {
     Writer writer = acrossThreeOwners(4);
     writer.writeFor(2_000);
     writer.story.world.run(afterMs);
@@ -207,22 +146,23 @@ final class WholeWriteStoriesTest {
   }
 
   @Test
-  void sharesWhoseSiblingNeverComesHoldUpNobodyAndAreNotWritten() {
+  void writesOfOneKeyDoNotWaitForBundlesThatBeginAfterThem() {
     Writer writer = acrossThreeOwners(5);
     Story story = writer.story;
-    story.faults.cut(Network.CLIENTS, "far", Story.FOREVER);
-    story.rig.start("far");
-    Stream mute = story.stream(2).via("far").patient();
-    List<Write> stranded = WholeWrite.send(List.of(story.stream(0), story.stream(1), mute), "half");
+    Stream alone = story.stream(1);
+    long slowestMs = 0;
+    for (int n = 0; n < 50; n++) {
+      writer.writeFor(100, 20);
+      Write write = story.send(alone);
+      long startMs = story.world.nowMs();
+      while (!write.acknowledged()) {
+        writer.writeFor(20, 20);
+      }
+      slowestMs = Math.max(slowestMs, story.world.nowMs() - startMs);
+    }
+    writer.end();
 
-    story.world.run(500);
-    long startMs = story.world.nowMs();
-    story.write(writer.streams.getFirst());
-    assertThat(story.world.nowMs() - startMs).isLessThan(500);
-    writer.writeFor(9_000);
-
-    assertThat(stranded).noneMatch(Write::durable);
-    assertThat(writer.writes.getFirst()).allMatch(Write::visible);
+    assertThat(slowestMs).isLessThan(800);
   }
 
   @ParameterizedTest
@@ -263,27 +203,5 @@ final class WholeWriteStoriesTest {
     writer.writeFor(35_000);
 
     writer.end();
-  }
-
-  @Test
-  void aCorruptRecordOfRoundsStopsARescueUntilItIsRestored() {
-    Story story = new Story(9, 16);
-    List<Stream> streams = IntStream.range(0, 6).mapToObj(story::stream).toList();
-    story.writeFor(streams, 4_000);
-    List<String> keys = new ArrayList<>();
-    var _ =
-        story.rig.store().intercept(e -> commitsRound(e.request()) && !keys.add(e.request().key()));
-    List<Write> write = WholeWrite.send(streams, "whole");
-    story.until(() -> write.stream().allMatch(Write::acknowledged));
-    assertThat(write).noneMatch(Write::visible);
-
-    story.faults.corrupt(keys.getLast(), Story.FOREVER);
-    story.faults.crash(story.owner(0), 500);
-    story.world.run(12_000);
-
-    assertThat(story.rig.running())
-        .anyMatch(host -> host.node().status().damage().toString().contains(keys.getLast()));
-    story.end();
-    assertThat(write).allMatch(Write::visible);
   }
 }

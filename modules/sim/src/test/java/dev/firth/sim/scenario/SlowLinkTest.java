@@ -5,16 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.client.route.Nodes;
 import dev.firth.client.route.Route;
 import dev.firth.client.stream.Session;
-import dev.firth.sim.world.Host;
-import dev.firth.wire.Answer;
-import dev.firth.wire.Place;
-import dev.firth.wire.Share;
-import dev.firth.wire.Siblings;
 import dev.firth.wire.TableRef;
-import java.nio.ByteBuffer;
-import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,36 +44,6 @@ final class SlowLinkTest extends JavaClientStory {
   @CsvSource({"2", "16"})
   void theyLandThoughTheLinkStandsStillForAWhile(int buckets) {
     assertAllLand(buckets, 600, ROWS, SLOW_BYTES_PER_MS, 9_000);
-  }
-
-  /** The link has died, and the owner would wait minutes for the rest of such large writes. */
-  @Test
-  void sharesWhoseSiblingsNeverComeDoNotJamTheNodeThatForwardedThem() {
-    TableRef table = createTable(1);
-    Share small = new Share(table, 0, "first", Place.ALONE, 0, 1, rows(List.of(0)));
-    assertThat(answer(rig.running().getFirst(), small)).isInstanceOf(Answer.Ack.class);
-    Host other = rig.start("http://n1");
-    until(other::started);
-    ByteBuffer large = rows(Collections.nCopies(ROWS * 500, 0));
-    for (int n = 1; n <= 8; n++) {
-      Share share = new Share(table, 0, "stranded:" + n, Place.first(n), 0, ROWS * 500, large);
-      Siblings pair = new Siblings(n, 2);
-      other.loop().execute(() -> other.node().writes().submit(share.among(pair), _ -> {}));
-      world.run(500);
-    }
-    world.run(10_000);
-    assertThat(answer(other, small).toString()).contains("Too many writes are waiting");
-
-    world.run(1_000);
-
-    assertThat(answer(other, small)).isInstanceOf(Answer.Ack.class);
-  }
-
-  private Answer answer(Host from, Share share) {
-    CompletableFuture<Answer> answer = new CompletableFuture<>();
-    from.loop().execute(() -> from.node().writes().submit(share, answer::complete));
-    until(answer::isDone);
-    return answer.join();
   }
 
   private void assertAllLand(int buckets, int writes, int keys, int bytesPerMs, long stallMs) {

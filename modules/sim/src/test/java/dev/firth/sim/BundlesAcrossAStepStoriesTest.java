@@ -2,22 +2,21 @@ package dev.firth.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.firth.cluster.log.Round;
 import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
-import dev.firth.store.Marks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
- * A round is voted, the store's clock is set back, and only then do its owners learn the outcome,
+ * A bundle is logged, the store's clock is set back, and only then do its owners learn the outcome,
  * one of them long before the rest. The checks of each version find a write that it holds in part.
  */
-final class RoundsAcrossAStepStoriesTest {
+final class BundlesAcrossAStepStoriesTest {
   private static final long STEP_MS = -600_000;
 
   @Stories
@@ -37,14 +36,20 @@ final class RoundsAcrossAStepStoriesTest {
       story.writeFor(streams, 4_000);
       List<Write> before = WholeWrite.send(streams, "before");
       story.until(() -> before.stream().allMatch(Write::visible));
-      List<Host> blind = new ArrayList<>(story.rig.running());
-      refuseMarks(story, blind);
+      Host coordinator = story.owner(0);
+      story.faults.cutFromStore(Story.at(coordinator, Step.HEARTBEAT), false, 1_000);
       List<Write> shares = WholeWrite.send(streams, "across");
-      story.world.run(1_000);
+
+      story.faults.cutFromStore(Story.at(coordinator, Step.SEGMENT), true, 1_000);
+      story.world.run(800);
+      story.faults.crash(coordinator, 500);
+      story.until(() -> story.rig.running().size() == 3);
+      List<Host> blind = new ArrayList<>(story.rig.running());
+      refuseVerdicts(story, blind);
       story.rig.checks().storeClockIsWrong(Story.DAY_MS);
       story.rig.store().setStamps(ms -> ms + STEP_MS);
       story.world.run(40_000);
-      assertThat(shares).noneMatch(Write::acknowledged);
+      assertThat(shares).noneMatch(Write::visible);
 
       meanwhile.accept(story, blind.remove(node));
       story.world.run(15_000);
@@ -56,8 +61,7 @@ final class RoundsAcrossAStepStoriesTest {
     }
   }
 
-  /** Nobody acts on a round's outcome without its mark. */
-  private static void refuseMarks(Story story, List<Host> hosts) {
+  private static void refuseVerdicts(Story story, List<Host> hosts) {
     var _ =
         story
             .rig
@@ -65,9 +69,8 @@ final class RoundsAcrossAStepStoriesTest {
             .intercept(
                 exchange -> {
                   boolean refused =
-                      exchange.request().writes()
-                          && hosts.contains(exchange.request().from())
-                          && exchange.request().key().startsWith(Marks.PREFIX + Round.PREFIX);
+                      hosts.contains(exchange.request().from())
+                          && exchange.request().key().startsWith("verdicts/");
                   if (refused) {
                     exchange.failAfter(20);
                   }

@@ -1,0 +1,205 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Damages.A_WHILE_MS;
+import static dev.firth.sim.Damages.incarnations;
+import static dev.firth.sim.Damages.store;
+import static dev.firth.sim.Story.FOREVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Stream;
+import dev.firth.sim.load.WholeWrite;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Request;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** A bundle has one outcome, whoever dies, and whatever becomes of the object that states it. */
+final class BundleOutcomeStoriesTest {
+  private static final String VERDICTS = "verdicts/";
+
+  /** A table with buckets on every node, and another like it. */
+  private static final class Stage {
+    final Story story;
+    final List<Stream> streams;
+    final List<Stream> others;
+    final Host coordinator;
+    final List<Host> owners;
+
+    Stage(long seed) {
+      story = new Story(seed, 16);
+      others = story.another("other", 16);
+      story.writeFor(IntStream.range(0, 16).mapToObj(story::stream).toList(), 6_000);
+      story.writeFor(others, 1_000);
+      streams = IntStream.range(0, 16).mapToObj(story::stream).toList();
+      story.until(acknowledged("first")[0]::visible);
+      coordinator = story.owner(0);
+      owners = story.rig.running().stream().filter(host -> host != coordinator).toList();
+      assertThat(IntStream.range(0, 16).mapToObj(story::owner)).containsAll(owners);
+    }
+
+    Write[] send(String id) {
+      return WholeWrite.send(streams, id).toArray(Write[]::new);
+    }
+
+    Write[] acknowledged(String id) {
+      Write[] shares = send(id);
+      story.until(shares[0]::acknowledged);
+      return shares;
+    }
+
+    /** An acknowledged write, of which the coordinator's record will never say anything. */
+    Write[] unrecorded() {
+      story.faults.cutFromStore(Story.at(coordinator, Step.HEARTBEAT), false, 1_000);
+      Write[] shares = acknowledged("unrecorded");
+      story.faults.crash(coordinator, 1_500);
+      return shares;
+    }
+
+    /** A write whose parts are in every log but the first owner's, where it is on its way. */
+    Write[] loggedByAllButOne(long heldMs) {
+      story.faults.hold(Story.at(owners.getFirst(), Step.SEGMENT), heldMs);
+      Write[] shares = send("open");
+      story.world.run(600);
+      assertThat(shares).noneMatch(Write::acknowledged);
+      return shares;
+    }
+
+    void assertOthersGoOn(long ms) {
+      for (long endMs = story.world.nowMs() + ms; story.world.nowMs() < endMs; ) {
+        List<Write> writes = others.stream().map(story::send).toList();
+        assertThat(story.world.runUntil(() -> writes.stream().allMatch(Write::visible), 10_000))
+            .as("the other table goes on")
+            .isTrue();
+      }
+    }
+
+    void end(String situation, Write[] shares) {
+      Damages.endWith(story, shares);
+      assertThat(story.count(situation)).as(situation).isPositive();
+    }
+  }
+
+  @Stories
+  void heirsCommitWhatADeadCoordinatorHasAcknowledged(long seed) {
+    Stage stage = new Stage(seed);
+    stage.story.keepTime();
+    Write[] shares = stage.unrecorded();
+    stage.story.until(shares[0]::visible);
+    stage.end("heirs commit a bundle", shares);
+  }
+
+  @Stories
+  void soDoTheyIfEveryOwnerDiesWithIt(long seed) {
+    Stage stage = new Stage(seed);
+    Write[] shares = stage.unrecorded();
+    stage.owners.forEach(owner -> stage.story.faults.crash(owner, 1_500));
+    stage.story.until(shares[0]::visible);
+    stage.end("heirs commit a bundle", shares);
+  }
+
+  @Stories
+  void aCoordinatorAbortsWhatADeadOwnerHasNotLogged(long seed) {
+    Stage stage = new Stage(seed);
+    stage.story.keepTime();
+    Write[] shares = stage.loggedByAllButOne(20_000);
+    stage.story.faults.crash(stage.owners.getFirst(), 30_000);
+    IntStream.range(0, 16).mapToObj(stage.story::stream).forEach(stage.story::send);
+    stage.story.until(shares[0]::visible);
+    stage.end("an abort lowers later offsets", shares);
+  }
+
+  @Stories
+  void heirsAbortItIfTheCoordinatorDiesToo(long seed) {
+    Stage stage = new Stage(seed);
+    Write[] shares = stage.loggedByAllButOne(20_000);
+    stage.story.faults.crash(stage.owners.getFirst(), 30_000);
+    stage.story.faults.crash(stage.coordinator, 30_000);
+    stage.story.until(shares[0]::visible);
+    stage.end("heirs abort a bundle", shares);
+  }
+
+  @Stories
+  void aVerdictThatCannotBeWrittenStopsOnlyItsTable(long seed) {
+    assertStopsOnlyItself(seed, request -> request.writes() && isVerdict(request));
+  }
+
+  @Stories
+  void soDoesOneThatCannotBeReached(long seed) {
+    assertStopsOnlyItself(seed, BundleOutcomeStoriesTest::isVerdict);
+  }
+
+  private static void assertStopsOnlyItself(long seed, Predicate<Request> refused) {
+    Stage stage = new Stage(seed);
+    stage.story.faults.cutFromStore(refused, false, FOREVER);
+    Write[] stuck = stage.unrecorded();
+    stage.story.world.run(8_000);
+    List<String> before = incarnations(stage.story);
+
+    stage.assertOthersGoOn(30_000);
+    List<String> segments = store(stage.story).keysUnder("logs/");
+    stage.assertOthersGoOn(45_000);
+
+    assertThat(incarnations(stage.story)).isEqualTo(before);
+    assertThat(store(stage.story).keysUnder("logs/"))
+        .as("old segments of living nodes, but for those with the stuck table's parts")
+        .filteredOn(key -> before.stream().anyMatch(key::contains))
+        .filteredOn(segments::contains)
+        .hasSizeLessThanOrEqualTo(2 * before.size());
+    Damages.endWith(stage.story, stuck);
+  }
+
+  /** The rest of the owner's log has long been trimmed. */
+  @Stories
+  void anHeirFindsThePartOfABundleThatIsLongOverdue(long seed) {
+    Stage stage = new Stage(seed);
+    stage.story.faults.cutFromStore(BundleOutcomeStoriesTest::isVerdict, false, FOREVER);
+    Write[] stuck = stage.unrecorded();
+    stage.story.world.run(8_000);
+    stage.assertOthersGoOn(30_000);
+
+    stage.story.faults.crash(stage.owners.getFirst(), 500);
+
+    stage.story.world.run(5_000);
+    stage.assertOthersGoOn(20_000);
+    stage.end("heirs commit a bundle", stuck);
+  }
+
+  @Stories
+  void aDrainHandsOnTheOtherTablesMeanwhile(long seed) {
+    Stage stage = new Stage(seed);
+    stage.story.faults.cutFromStore(BundleOutcomeStoriesTest::isVerdict, false, FOREVER);
+    Write[] stuck = stage.unrecorded();
+    stage.story.world.run(8_000);
+
+    stage.story.faults.drain(stage.owners.getFirst(), 500);
+
+    stage.assertOthersGoOn(20_000);
+    Damages.endWith(stage.story, stuck);
+  }
+
+  @Stories
+  void aCorruptVerdictStopsARescueUntilItIsRestored(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    String key = VERDICTS + story.incarnation(0);
+    Write[] shares = stage.unrecorded();
+    story.faults.crash(stage.owners.getFirst(), 1_500);
+    story.faults.cutFromStore(BundleOutcomeStoriesTest::isVerdict, true, FOREVER);
+    story.until(() -> store(story).peek(key) != null);
+    story.faults.heal();
+    story.faults.corrupt(key, FOREVER);
+
+    story.world.run(A_WHILE_MS);
+
+    assertThat(Damages.damage(story)).anyMatch(damage -> damage.object().equals(key));
+    assertThat(shares).noneMatch(Write::visible);
+    Damages.endWith(story, shares);
+  }
+
+  private static boolean isVerdict(Request request) {
+    return request.key().startsWith(VERDICTS);
+  }
+}
