@@ -268,11 +268,17 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
-  public CompletableFuture<Peer> locate(TableRef table, int bucket) {
+  public CompletableFuture<Located> locate(TableRef table, int bucket) {
     return current
         .directory
         .locate(table, bucket)
-        .thenApply(read -> requireNonNull(read.record().owner()).peer());
+        .thenApply(
+            read ->
+                new Located(
+                    requireNonNull(read.record().owner()).peer(),
+                    read.record().tails().stream()
+                        .map(tail -> new Earlier(tail.writer().peer(), tail.to()))
+                        .toList()));
   }
 
   @Override
@@ -310,6 +316,12 @@ public final class Cluster implements Writes, Owners {
   @Override
   public CompletableFuture<Ends> ends(TableRef table, List<Integer> buckets, long cutMs) {
     return current.ends.find(table, buckets, cutMs);
+  }
+
+  @Override
+  public CompletableFuture<Flushed> flushFor(
+      TableRef table, Peer owner, List<Integer> buckets, List<Long> from) {
+    return current.heir.silentLogs().flushFor(table, owner.id(), buckets, from);
   }
 
   @Override

@@ -111,8 +111,8 @@ final class TestNode implements Peers, Owners {
   }
 
   @Override
-  public CompletableFuture<Peer> locate(TableRef table, int bucket) {
-    return completedFuture(self());
+  public CompletableFuture<Located> locate(TableRef table, int bucket) {
+    return completedFuture(new Located(self(), List.of()));
   }
 
   @Override

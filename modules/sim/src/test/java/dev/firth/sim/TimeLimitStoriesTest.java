@@ -101,30 +101,28 @@ class TimeLimitStoriesTest {
     assertThat((threeMs - oneMs) / 10).as("what two more add, in ms").isLessThan(1_000);
   }
 
+  /** Two seeds of five once missed the limit. The test after this shows that a few still do. */
+  @Test
+  void nearlyAllRunsKeepTheirTimeThoughASpreadTablesCommittersArePausedInTurn() {
+    for (long apartMs : List.of(2_000L, 2_600L)) {
+      LongStream seeds = LongStream.range(0, SEEDS).parallel();
+      assertThat(
+              seeds
+                  .filter(s -> longestLagMsWhenCommittersArePaused(s, apartMs) > VISIBLE_MS)
+                  .toArray())
+          .as("the seeds that miss the limit, with pauses %d ms apart", apartMs)
+          .hasSizeLessThanOrEqualTo(SEEDS / 10);
+    }
+  }
+
   @Test
   @ExpectedToFail(
-      value = "A version needs every bucket, and another owner is lost before each takeover ends",
+      value = "Each successor may be paused before its first swap, three times in a row",
       withExceptions = AssertionError.class)
   void rowsAreVisibleInTimeThoughASpreadTablesCommittersArePausedInTurn() {
-    assertWithin(
-        VISIBLE_MS,
-        seed -> {
-          Story story = new Story(seed, 16);
-          IntStream.range(3, 8).forEach(n -> story.rig.start("node-" + n));
-          story.rig.store().setLatency(150, 200);
-          story.world.run(5_000);
-          TimedWriters writers = new TimedWriters(story, 16);
-          story.world.run(story.world.between(8_000, 9_800));
-          List<Host> running = new ArrayList<>(story.rig.running());
-          while (running.size() > 2) {
-            Host next =
-                running.contains(story.committer()) ? story.committer() : running.getFirst();
-            running.remove(next);
-            story.faults.pause(next, FOREVER);
-            story.world.run(2_600);
-          }
-          return writers.stop().longestLagMs;
-        });
+    LongStream seeds = LongStream.range(0, MANY_SEEDS).parallel();
+    assertThat(seeds.noneMatch(s -> longestLagMsWhenCommittersArePaused(s, 2_600) > VISIBLE_MS))
+        .isTrue();
   }
 
   @Test
@@ -155,6 +153,24 @@ class TimeLimitStoriesTest {
       withExceptions = AssertionError.class)
   void anOwnerThatCannotPutIsReplacedInTimeAfterThreeLosses() {
     assertWithin(VISIBLE_MS, 5, seed -> longestLagMsWhenPutsFailAfterLosses(seed, 3));
+  }
+
+  /** Six of eight nodes are paused for good, each the committer if that is still running. */
+  private static long longestLagMsWhenCommittersArePaused(long seed, long apartMs) {
+    Story story = new Story(seed, 16);
+    IntStream.range(3, 8).forEach(n -> story.rig.start("node-" + n));
+    story.rig.store().setLatency(150, 200);
+    story.world.run(5_000);
+    TimedWriters writers = new TimedWriters(story, 16);
+    story.world.run(story.world.between(8_000, 9_800));
+    List<Host> running = new ArrayList<>(story.rig.running());
+    while (running.size() > 2) {
+      Host next = running.contains(story.committer()) ? story.committer() : running.getFirst();
+      running.remove(next);
+      story.faults.pause(next, FOREVER);
+      story.world.run(apartMs);
+    }
+    return writers.stop().longestLagMs;
   }
 
   /** So many of eight nodes crash, and 12 s later the owner's puts of data fail for 30 s. */

@@ -109,10 +109,10 @@ final class TestNode implements Peers, Owners {
   }
 
   @Override
-  public CompletableFuture<Peer> locate(TableRef table, int bucket) {
+  public CompletableFuture<Located> locate(TableRef table, int bucket) {
     // A paused node's buckets have been taken over.
     List<TestNode> running = cluster.nodes.stream().filter(node -> !node.paused).toList();
-    return completedFuture(running.get(bucket % running.size()).self());
+    return completedFuture(new Located(running.get(bucket % running.size()).self(), List.of()));
   }
 
   @Override

@@ -166,8 +166,8 @@ final class OneNode implements Owners, Peers {
   }
 
   @Override
-  public CompletableFuture<Peer> locate(TableRef table, int bucket) {
-    return completedFuture(self());
+  public CompletableFuture<Located> locate(TableRef table, int bucket) {
+    return completedFuture(new Located(self(), List.of()));
   }
 
   @Override

@@ -9,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes a flush whose upload has failed again, from the log, for as long as it takes. Only if
- * another node can write where this one cannot does the incarnation end, so that an heir does it.
+ * Writes one of this node's flushes again, from the log, for as long as it takes. Only if another
+ * node can write where this one cannot does the incarnation end, so that an heir does it.
  */
 final class Rewrite {
   private static final Logger LOG = LoggerFactory.getLogger(Rewrite.class);
@@ -40,6 +40,12 @@ final class Rewrite {
   /** Completes when the flush is stored, or never if it has become unwanted. */
   CompletableFuture<Flush> after(Throwable failure) {
     failed(failure);
+    return written;
+  }
+
+  /** As {@link #after}, when nothing has failed. */
+  CompletableFuture<Flush> now() {
+    write();
     return written;
   }
 

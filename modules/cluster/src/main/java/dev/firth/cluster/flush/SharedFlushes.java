@@ -13,7 +13,6 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.tables.Flush;
-import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
@@ -37,11 +36,16 @@ public final class SharedFlushes {
   /** With less than this in each segment, a table's reads would cost more than they save. */
   private static final int HOT_SECTION_BYTES = 512 << 10;
 
-  /** A table's sections in these slots of a log, and what {@link Flush} says of their times. */
+  /**
+   * A table's rows in these slots of a log, and what {@link Flush} says of their times.
+   *
+   * @param from for each bucket, the first offset that is wanted; empty for all the rows
+   */
   public record Request(
       TableRef table,
       String incarnation,
       List<Long> slots,
+      List<Long> from,
       long bytes,
       long oldestAckMs,
       long throughMs) {}
@@ -92,7 +96,8 @@ public final class SharedFlushes {
     }
     List<Long> slots = sections.stream().map(Section::slot).toList();
     TableRef table = sections.getFirst().table();
-    return delegate(new Request(table, context.self().id(), slots, bytes, oldestAckMs, throughMs));
+    return delegate(
+        new Request(table, context.self().id(), slots, List.of(), bytes, oldestAckMs, throughMs));
   }
 
   /** Has a helper write a flush, if one will. */
@@ -128,7 +133,7 @@ public final class SharedFlushes {
     }
   }
 
-  /** Writes one of this node's own flushes again, after its upload has failed. */
+  /** Writes one of this node's own flushes again, from its log. */
   CompletableFuture<Flush> rewrite(Request request) {
     return rewriting.run(
         request.bytes(),
@@ -174,25 +179,26 @@ public final class SharedFlushes {
             });
   }
 
-  /** The table is loaded afresh, since the rows may have a schema that this node has not seen. */
   private CompletableFuture<Flush> flush(Request request) {
     DeadLog log = new DeadLog(context.loop(), context.storage(), request.incarnation());
-    FlushWriter writer = new FlushWriter(context);
     return Futures.both(
-        context.streams().load(request.table()),
-        Futures.map(request.slots(), slot -> log.rows(request.table(), slot)),
-        (found, parts) -> {
-          StreamTable table = found.orElseThrow(() -> KnownTables.gone(request.table()));
-          return writer
-              .encode(table.layout(), () -> parts.stream().flatMap(List::stream).toList())
-              .thenCompose(
-                  encoded ->
-                      writer.upload(
-                          table,
-                          request.incarnation(),
-                          encoded,
-                          request.oldestAckMs(),
-                          request.throughMs()));
-        });
+            context.streams().load(request.table()),
+            log.parts(request.table(), request.slots()),
+            (found, parts) ->
+                new LogFlushWriter(context)
+                    .write(
+                        found.orElseThrow(() -> KnownTables.gone(request.table())),
+                        log,
+                        parts,
+                        request.from(),
+                        () -> {}))
+        .thenApply(
+            flush ->
+                new Flush(
+                    flush.ranges(),
+                    flush.files(),
+                    request.oldestAckMs(),
+                    request.throughMs(),
+                    flush.ties()));
   }
 }

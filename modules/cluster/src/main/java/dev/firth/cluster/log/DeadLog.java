@@ -40,7 +40,7 @@ public final class DeadLog {
   private static final int PROBE_SLOTS = 16;
 
   /** So many slots are read at a time. They are 15 s of log, and a well owner leaves fewer. */
-  private static final int WAVE_SLOTS = 256;
+  public static final int WAVE_SLOTS = 256;
 
   /** Parts below this size are read together, in one request for each segment. */
   private static final int SMALL_PART_BYTES = 128 << 10;
@@ -203,29 +203,35 @@ public final class DeadLog {
     heardEnd = end;
   }
 
-  /** Reads a part's shares, and checks each against its checksum. */
+  /**
+   * Reads a part's shares, and checks each against its digest. A live log's writer may have deleted
+   * the segment since, so only the caller can tell whether a failure is damage.
+   */
   public CompletableFuture<List<LoggedRows>> rows(Part part) {
-    return bytes(part)
-        .thenCompose(bytes -> loop.compute(() -> shares(part, bytes)))
-        .whenComplete((_, error) -> storage.damage().report(part.table().name(), error));
+    return bytes(part).thenCompose(bytes -> loop.compute(() -> shares(part, bytes)));
   }
 
-  /**
-   * Reads a table's shares in one segment of a live log. Its writer may have deleted that since, so
-   * a failure is no sign of damage.
-   */
-  public CompletableFuture<List<LoggedRows>> rows(TableRef table, long slot) {
-    return readSlot(slot, 0)
-        .thenCompose(
-            _ -> {
-              Part part =
-                  Optional.ofNullable(slots.get(slot)).stream()
-                      .flatMap(read -> read.segment().parts().stream())
-                      .filter(found -> found.table().equals(table))
-                      .findAny()
-                      .orElseThrow(() -> DamagedException.missing(Segment.key(incarnation, slot)));
-              return bytes(part).thenCompose(bytes -> loop.bulk(() -> shares(part, bytes)));
-            });
+  /** Reads a table's parts in some slots, each of which must have any. */
+  public CompletableFuture<List<Part>> parts(TableRef table, List<Long> named) {
+    return Futures.each(named, slot -> readSlot(slot, 0))
+        .thenApply(_ -> named.stream().flatMap(slot -> partsIn(slot, table).stream()).toList());
+  }
+
+  private List<Part> partsIn(long slot, TableRef table) {
+    List<Part> found =
+        parts(slot, slot + 1).stream().filter(part -> part.table().equals(table)).toList();
+    if (found.isEmpty()) {
+      throw DamagedException.missing(Segment.key(incarnation, slot));
+    }
+    return found;
+  }
+
+  /** The slot that the last {@link #peek} found empty or sealed, if it came so far. */
+  public OptionalLong peekedEnd(long replayStart) {
+    long end = firstUnread(replayStart);
+    return end == lastSeenEmpty || slots.containsKey(end)
+        ? OptionalLong.of(end)
+        : OptionalLong.empty();
   }
 
   /** The segments of all logs, without the seals. */

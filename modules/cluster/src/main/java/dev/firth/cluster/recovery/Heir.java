@@ -30,6 +30,7 @@ public final class Heir {
   private final StoredRoster roster;
   private final Health health;
   private final Takeover.Tools tools;
+  private final SilentLogs silentLogs;
   private Map<Watch, Takeover> takeovers = new LinkedHashMap<>();
 
   public Heir(
@@ -46,6 +47,11 @@ public final class Heir {
     this.tools =
         new Takeover.Tools(
             context, health, directory, rescue, ids, new ReplayMemory(context.bufferBytes()));
+    this.silentLogs = new SilentLogs(tools);
+  }
+
+  public SilentLogs silentLogs() {
+    return silentLogs;
   }
 
   public void start() {

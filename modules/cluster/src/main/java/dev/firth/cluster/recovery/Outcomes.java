@@ -18,6 +18,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Finds out which tentative parts of one log count. Every heir comes to the same answer. */
 final class Outcomes {
+  /** The parts of an unsealed log that are known to count. No other share is before the time. */
+  record SoFar(List<Part> parts, long throughMs) {}
+
   private final Context context;
   private final String incarnation;
 
@@ -54,6 +57,26 @@ final class Outcomes {
     return Futures.within(context.loop(), Timing.TURN_MS, "Reading a round's outcome", read)
         .whenComplete((_, error) -> context.storage().damage().report(table.name(), error))
         .thenApply(_ -> counted(parts, found, sealed));
+  }
+
+  /**
+   * As {@link #counted}, for all that an unsealed log had acknowledged by a time. It stops at the
+   * first part that may be later, and speaks for no time after that part was logged.
+   */
+  CompletableFuture<SoFar> countedBy(TableRef table, List<Part> parts, long wallMs) {
+    // The term's time for the last part may be that of a later round, which is only too late.
+    return counted(table, parts, true)
+        .thenApply(
+            all -> {
+              List<Part> known =
+                  all.stream().takeWhile(part -> part.throughWallMs() <= wallMs).toList();
+              return new SoFar(
+                  known,
+                  all.stream()
+                      .skip(known.size())
+                      .mapToLong(Part::loggedWallMs)
+                      .reduce(wallMs, Math::min));
+            });
   }
 
   private CompletableFuture<Term> settle(TableRef table, Round round) {

@@ -3,22 +3,18 @@ package dev.firth.cluster.recovery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
-import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.Stage;
 import dev.firth.cluster.flush.FlushWriter;
+import dev.firth.cluster.flush.LogFlushWriter;
 import dev.firth.cluster.flush.SharedFlushes;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Part;
-import dev.firth.cluster.log.Round;
 import dev.firth.cluster.membership.Timing;
-import dev.firth.rows.LoggedRows;
-import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.tables.Flush;
 import dev.firth.tables.Owners;
 import dev.firth.tables.StreamTable;
-import dev.firth.wire.Basis;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,7 +49,7 @@ final class Rescue {
   record Records(Owners.Ends ends, List<Owners.End> earlier) {}
 
   private final Context context;
-  private final FlushWriter writer;
+  private final LogFlushWriter writer;
   private final SharedFlushes shared;
 
   /** Bounds the rows in memory, over all the logs that this node is rescuing. */
@@ -76,7 +72,7 @@ final class Rescue {
     this.context = context;
     this.shared = shared;
     this.running = new Stage(context.loop(), SLOW_MS);
-    this.writer = new FlushWriter(context);
+    this.writer = new LogFlushWriter(context);
     this.memory = new Gate(context.bufferBytes() / 3);
   }
 
@@ -96,8 +92,7 @@ final class Rescue {
     }
     StreamTable head = begun.head().get();
     List<Part> later = parts.stream().filter(part -> part.slot() > begun.lastSlot()).toList();
-    return layoutFor(head, later)
-        .thenCompose(layout -> flushes(head.with(layout), log, later))
+    return flushes(head, log, later)
         .thenCombine(
             begun.flushes(), (more, first) -> Stream.concat(first.stream(), more.stream()).toList())
         .thenCompose(
@@ -160,22 +155,6 @@ final class Rescue {
         found.map(head -> flushes(head, log, parts)).orElseGet(() -> completedFuture(List.of())));
   }
 
-  /** Rows that were logged after the head was read may be for a later revision of the table. */
-  private CompletableFuture<StreamLayout> layoutFor(StreamTable head, List<Part> later) {
-    StreamLayout layout = head.layout();
-    return later.stream()
-            .flatMap(part -> part.entries().stream())
-            .allMatch(
-                e ->
-                    e.schemaId() == layout.schemaId()
-                        && (e.specId() == Basis.NO_SPEC || layout.specs().containsKey(e.specId())))
-        ? completedFuture(layout)
-        : context
-            .streams()
-            .load(head.ref())
-            .thenApply(now -> now.orElseThrow(() -> KnownTables.gone(head.ref())).layout());
-  }
-
   /** Offers the flushes until the head holds them, or has taken some of their rows from others. */
   private CompletableFuture<Optional<StreamTable>> offer(
       StreamTable head, DeadLog log, List<Flush> flushes, Records records) {
@@ -208,33 +187,25 @@ final class Rescue {
             pieces,
             piece ->
                 (piece.equals(pieces.getFirst())
-                        ? flush(head, log, piece)
-                        : share(head, log, piece)
-                            .thenApply(
-                                flush -> {
-                                  advanced.accept(log.incarnation(), head.ref());
-                                  return flush;
-                                }))
-                    .thenApply(flush -> flush.tiedBy(ties(piece)))));
-  }
-
-  private static List<Flush.Tie> ties(List<Part> piece) {
-    return piece.stream().flatMap(part -> Stream.ofNullable(part.round())).map(Round::tie).toList();
+                    ? flush(head, log, piece)
+                    : share(head, log, piece)
+                        .thenApply(
+                            flush -> {
+                              advanced.accept(log.incarnation(), head.ref());
+                              return flush;
+                            }))));
   }
 
   /** A hot table's rows are getting old, so other nodes write its further pieces meanwhile. */
   private CompletableFuture<Flush> share(StreamTable head, DeadLog log, List<Part> piece) {
-    if (piece.stream()
-        .flatMap(part -> part.entries().stream())
-        .anyMatch(e -> e.offset() < head.committed(e.bucket()))) {
-      return flush(head, log, piece);
-    }
+
     return shared
         .delegate(
             new SharedFlushes.Request(
                 head.ref(),
                 log.incarnation(),
                 piece.stream().map(Part::slot).toList(),
+                head.committed(),
                 piece.stream().mapToLong(Part::length).sum(),
                 piece.getFirst().loggedWallMs(),
                 piece.getLast().throughWallMs()))
@@ -249,40 +220,35 @@ final class Rescue {
   private List<List<Part>> pieces(StreamTable head, List<Part> parts) {
     List<List<Part>> pieces = new ArrayList<>();
     long room = 0;
-    for (Part part : parts) {
-      if (part.entries().stream().anyMatch(e -> e.offset() >= head.committed(e.bucket()))) {
-        if (room <= 0) {
-          pieces.add(new ArrayList<>());
-          room = FlushWriter.FLUSH_BYTES / 2 / context.loop().scale();
-        }
-        pieces.getLast().add(part);
-        room -= part.length();
+    for (Part part : LogFlushWriter.partsFrom(parts, head.committed())) {
+      if (room <= 0) {
+        pieces.add(new ArrayList<>());
+        room = pieceBytes();
       }
+      pieces.getLast().add(part);
+      room -= part.length();
     }
     return pieces;
   }
 
-  private CompletableFuture<Flush> flush(StreamTable head, DeadLog log, List<Part> piece) {
-    long oldestMs = piece.getFirst().loggedWallMs();
-    long throughMs = piece.getLast().throughWallMs();
-    return memory.run(
-        piece.stream().mapToLong(Part::length).sum(),
-        () ->
-            Futures.done()
-                .thenRun(() -> shared.requireWritable(head.ref()))
-                .thenCompose(_ -> Futures.map(piece, log::rows))
-                .thenCompose(read -> writer.encode(head.layout(), () -> uncommitted(head, read)))
-                .thenCompose(
-                    encoded -> {
-                      encoded.afterEachFile(() -> advanced.accept(log.incarnation(), head.ref()));
-                      return writer.upload(head, log.incarnation(), encoded, oldestMs, throughMs);
-                    }));
+  /** The most rows, in bytes, that one node is given to write of another's log at a time. */
+  long pieceBytes() {
+    return FlushWriter.FLUSH_BYTES / 2 / context.loop().scale();
   }
 
-  private static List<LoggedRows> uncommitted(StreamTable head, List<List<LoggedRows>> parts) {
-    return parts.stream()
-        .flatMap(List::stream)
-        .filter(share -> share.offset() >= head.committed(share.bucket()))
-        .toList();
+  private CompletableFuture<Flush> flush(StreamTable head, DeadLog log, List<Part> piece) {
+    return flush(head, log, piece, head.committed())
+        .whenComplete((_, error) -> context.storage().damage().report(head.ref().name(), error));
+  }
+
+  /** Writes the rows of some parts from these offsets on, when there is memory for them. */
+  CompletableFuture<Flush> flush(StreamTable head, DeadLog log, List<Part> piece, List<Long> from) {
+    return memory.run(
+        piece.stream().mapToLong(Part::length).sum(),
+        () -> {
+          shared.requireWritable(head.ref());
+          return writer.write(
+              head, log, piece, from, () -> advanced.accept(log.incarnation(), head.ref()));
+        });
   }
 }

@@ -56,6 +56,15 @@ public record TableRecovery(
     return List.copyOf(tables.values());
   }
 
+  /** As {@link #of(Holdings, List)}, for one table, whose parts these are. */
+  static TableRecovery of(TableRef table, Holdings holdings, List<Part> parts) {
+    List<Holdings.Table> held =
+        holdings.tables().stream().filter(t -> t.ref().equals(table)).toList();
+    return of(new Holdings(holdings.format(), held, 0), parts).stream()
+        .findAny()
+        .orElseGet(() -> holding(table, 0, List.of()));
+  }
+
   private static TableRecovery holding(
       TableRef table, int bucketCount, List<Holdings.Bucket> held) {
     TableRecovery recovery =
@@ -138,7 +147,7 @@ public record TableRecovery(
 
   /** The offset after the last row of a bucket whose record still names the log's writer. */
   long end(BucketRecords.Read read) {
-    List<Entry> logged = requireNonNull(entries.get(read.bucket()));
+    List<Entry> logged = entries.getOrDefault(read.bucket(), List.of());
     return Math.max(snapshot(read).through(), logged.isEmpty() ? 0 : logged.getLast().endOffset());
   }
 

@@ -199,7 +199,10 @@ class LogTest {
     Part unknown = loop.await(heir.seal(0, 1)).parts().getFirst();
 
     replace(good);
-    loop.await(heir.rows(TABLE, 0).exceptionally(_ -> List.of()));
+    loop.await(
+        heir.parts(TABLE, List.of(0L))
+            .thenCompose(parts -> heir.rows(parts.getFirst()))
+            .exceptionally(_ -> List.of()));
 
     assertThatThrownBy(() -> loop.await(heir.rows(unknown))).hasMessageContaining("is corrupt");
   }

@@ -46,6 +46,7 @@ public final class Commits {
         Stragglers.OPERATION,
         request -> {
           Stragglers.Question asked = Json.read(request, Stragglers.Question.class);
+          role(asked.table().name()).askedBy(asked.asker());
           return context
               .owners()
               .ends(asked.table(), asked.buckets(), asked.cutMs())

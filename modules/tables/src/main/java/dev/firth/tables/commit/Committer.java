@@ -52,6 +52,9 @@ final class Committer {
   /** The committer whose role the next swap takes over. */
   private @Nullable String replacing;
 
+  /** When that swap is made though it has no version, so that rival successors learn of it. */
+  private long nameByMs;
+
   /** The node that the next swap hands the role to. */
   private @Nullable Peer successor;
 
@@ -83,7 +86,7 @@ final class Committer {
     Waiting waiting =
         new Waiting(change, usedMs + holdableMs, offer.urgent(), new CompletableFuture<>());
     switch (change) {
-      case Change.Flushes _ -> flushes.add(waiting);
+      case Change.Flushes _ -> flushes.add(waiting, offer.unresponsive());
       case Change.Outside _, Change.Create _ -> outside.add(waiting);
       default -> others.add(waiting);
     }
@@ -99,8 +102,19 @@ final class Committer {
 
   /** Queues a change, and has the next swap name this node as the committer. */
   CompletableFuture<Outcome> takeOver(String last, Offer offer) {
+    if (!last.equals(replacing)) {
+      // One that is only slow may yet swap the head, and is stopped at once.
+      boolean gone = !last.equals(Offer.NOBODY) && offer.unresponsive().contains(last);
+      nameByMs = loop.nowMs() + (gone ? Timing.STALLED_MS : 0);
+      flushes.putOffLook(nameByMs);
+    }
     replacing = last;
     return submit(offer);
+  }
+
+  /** Whether the next swap is to take the role from this committer. */
+  boolean replaces(String last) {
+    return last.equals(replacing);
   }
 
   void handTo(Peer next) {
@@ -147,9 +161,14 @@ final class Committer {
       return;
     }
     boolean held = loop.nowMs() < heldUntilMs;
-    Optional<FlushGathering.Ready> ready = flushes.ready(head, held);
+    Optional<FlushGathering.Ready> ready = flushes.ready(head, held, replacing != null);
+    // A successor's first swap should carry a version, and upkeep can go with that.
+    boolean succeeding = replacing != null && loop.nowMs() < nameByMs;
     boolean due =
-        ready.isPresent() || others.stream().anyMatch(w -> !held || loop.nowMs() >= w.limitMs());
+        ready.isPresent()
+            || others.stream()
+                .filter(w -> !succeeding || w.change().isAskedFor())
+                .anyMatch(w -> !held || loop.nowMs() >= w.limitMs());
     if (!outside.isEmpty() && loop.nowMs() >= gatheredMs && !(due && outsideWentLast)) {
       List<Waiting> batch = outside;
       outside = new ArrayList<>();
@@ -162,8 +181,8 @@ final class Committer {
       others = new ArrayList<>();
       ready.ifPresent(found -> batch.addAll(found.offers()));
       run(batch, ready.map(FlushGathering.Ready::cut).orElse(null), false);
-    } else if (replacing != null && spread(head)) {
-      // Its many owners should not have to wait for the cut to learn where to go.
+
+    } else if (replacing != null && !succeeding && spread(head)) {
       run(new ArrayList<>(), null, false);
     } else if (size() > 0) {
       reviewed = head;

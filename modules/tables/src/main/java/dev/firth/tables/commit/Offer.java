@@ -2,6 +2,7 @@ package dev.firth.tables.commit;
 
 import dev.firth.tables.Peer;
 import dev.firth.wire.TableName;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentMs the sender's time of day, which tells the age of its rows if its clock is ahead
  * @param replacing null for an offer to the committer. For one to a candidate, the incarnation that
  *     it should replace, or {@link #NOBODY}.
+ * @param unresponsive the incarnations that the sender has passed over, but for those that answered
  */
 record Offer(
     String ticket,
@@ -21,7 +23,8 @@ record Offer(
     boolean urgent,
     long counter,
     long sentMs,
-    @Nullable String replacing) {
+    @Nullable String replacing,
+    List<String> unresponsive) {
   static final String OPERATION = "tables.offer";
 
   /** Stands for the committer of a table that has yet to have one. */

@@ -1,0 +1,102 @@
+package dev.firth.cluster.flush;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTables;
+import dev.firth.cluster.log.DeadLog;
+import dev.firth.cluster.log.Entry;
+import dev.firth.cluster.log.Part;
+import dev.firth.cluster.log.Round;
+import dev.firth.rows.LoggedRows;
+import dev.firth.rows.StreamLayout;
+import dev.firth.runtime.Futures;
+import dev.firth.tables.Flush;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.Basis;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Writes a flush from a log on the store, whoever's that is. Rescues, helpers, committers and an
+ * owner that writes a flush again all pick their rows here.
+ */
+public final class LogFlushWriter {
+  private final Context context;
+  private final FlushWriter writer;
+
+  public LogFlushWriter(Context context) {
+    this.context = context;
+    this.writer = new FlushWriter(context);
+  }
+
+  /** A part's entries at or beyond their buckets' offsets. A bucket without one starts at 0. */
+  public static Stream<Entry> entriesFrom(Part part, List<Long> offsets) {
+    return part.entries().stream().filter(entry -> isFrom(entry.bucket(), entry.offset(), offsets));
+  }
+
+  /** The parts that have any {@link #entriesFrom} these offsets. */
+  public static List<Part> partsFrom(List<Part> parts, List<Long> offsets) {
+    return parts.stream().filter(part -> entriesFrom(part, offsets).findAny().isPresent()).toList();
+  }
+
+  /**
+   * Stores the rows from these offsets on, of which there must be some.
+   *
+   * @param parts in log order, and all known to count
+   * @param afterEachFile see {@link FlushWriter.Encoded#afterEachFile}
+   */
+  public CompletableFuture<Flush> write(
+      StreamTable table,
+      DeadLog log,
+      List<Part> parts,
+      List<Long> offsets,
+      Runnable afterEachFile) {
+    List<Part> wanted = partsFrom(parts, offsets);
+    long oldestMs = wanted.getFirst().loggedWallMs();
+    long throughMs = wanted.getLast().throughWallMs();
+    List<Flush.Tie> ties =
+        wanted.stream().flatMap(part -> Stream.ofNullable(part.round())).map(Round::tie).toList();
+    return Futures.both(
+        describing(table, wanted),
+        Futures.map(wanted, log::rows),
+        (current, read) ->
+            writer
+                .encode(current.layout(), () -> rowsFrom(read, offsets))
+                .thenCompose(
+                    encoded -> {
+                      encoded.afterEachFile(afterEachFile);
+                      return writer.upload(
+                          current, log.incarnation(), encoded, oldestMs, throughMs);
+                    })
+                .thenApply(flush -> flush.tiedBy(ties)));
+  }
+
+  /** Rows that were logged after the head was read may be for a later revision of the table. */
+  private CompletableFuture<StreamTable> describing(StreamTable table, List<Part> parts) {
+    StreamLayout layout = table.layout();
+    return parts.stream()
+            .flatMap(part -> part.entries().stream())
+            .allMatch(
+                e ->
+                    e.schemaId() == layout.schemaId()
+                        && (e.specId() == Basis.NO_SPEC || layout.specs().containsKey(e.specId())))
+        ? completedFuture(table)
+        : context
+            .streams()
+            .load(table.ref())
+            .thenApply(now -> now.orElseThrow(() -> KnownTables.gone(table.ref())));
+  }
+
+  private static List<LoggedRows> rowsFrom(List<List<LoggedRows>> parts, List<Long> offsets) {
+    return parts.stream()
+        .flatMap(List::stream)
+        .filter(share -> isFrom(share.bucket(), share.offset(), offsets))
+        .toList();
+  }
+
+  private static boolean isFrom(int bucket, long offset, List<Long> offsets) {
+    return bucket >= offsets.size() || offset >= offsets.get(bucket);
+  }
+}
