@@ -26,7 +26,7 @@ from spark import spark_session
 TABLE = "fleet.busy"
 ROBOTS = 1_000
 SOUGHT = "robot-517"
-SHAPES = {"frames": (3, 8_000), "events": (100, 60)}
+SHAPES = {"frames": (6, 8_000), "events": (100, 60)}
 """A write's rows, and the random bytes in each."""
 
 
@@ -49,12 +49,14 @@ class Relay:
                 threading.Thread(target=self._copy, args=ends, daemon=True).start()
 
     def _copy(self, source: socket.socket, sink: socket.socket, answers: bool) -> None:
+        origin = f" http://127.0.0.1:{self._store_port}".encode()
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 18):
                 with self._lock:
                     self.bytes += len(data) if answers else 0
                     self.requests += data.startswith((b"GET ", b"HEAD "))
-                sink.sendall(data)
+                # A client that takes this for a proxy names the store in its request line.
+                sink.sendall(data if answers else data.replace(origin, b" ", 1))
             sink.shutdown(socket.SHUT_WR)
 
 
@@ -113,7 +115,7 @@ def report(cluster: DevCluster, relay: Relay, spark: Any, rows: int) -> None:
     print(f"{size / 1e6:.0f} MB in {totals['total-data-files']} files")
     for name, query in engines(cluster, relay, spark).items():
         relay.bytes = relay.requests = 0
-        assert query() == rows
+        assert query() == rows and relay.bytes
         print(f"  {name}: {100 * relay.bytes / size:.1f}% in {relay.requests} requests", flush=True)
 
 
@@ -131,7 +133,8 @@ def main(shape: str, mb_per_s: str, seconds: str, *properties: str) -> None:
         print(f"Taking the rows cost the node {cpu_seconds(cluster) - before:.1f} s of CPU")
         relay = Relay(int(cluster.store["endpoint"].rsplit(":", 1)[1]))
         with spark_session(cluster) as spark:
-            spark.conf.set("spark.sql.catalog.firth.s3.endpoint", relay.url)
+            # Spark takes the endpoint that the catalog gives it.
+            spark.conf.set("spark.sql.catalog.firth.http-client.proxy-endpoint", relay.url)
             report(cluster, relay, spark, rows)
             before = cpu_seconds(cluster)
             with cluster.catalog().load_table(TABLE).transaction() as change:

@@ -1,6 +1,7 @@
 """PyIceberg and Spark change tables through the catalog while those tables take streams."""
 
 import contextlib
+import json
 import threading
 import time
 import uuid
@@ -184,6 +185,24 @@ def test_spark_creates_inserts_and_deletes(cluster: DevCluster, table: str) -> N
         assert numbers(cluster, table, len(expected)) == expected
         rows = spark.sql(f"SELECT n FROM firth.{table} ORDER BY n").collect()
         assert [row.n for row in rows] == expected
+
+
+def test_sparks_report_of_a_scan_for_a_change_holds_compaction_until_its_commit(
+    cluster: DevCluster, table: str
+) -> None:
+    def held_s() -> float:
+        key = f"{cluster.store['bucket']}/catalog/tables/{table.replace('.', '/')}"
+        head = json.loads(cluster.filesystem().open_input_file(key).read())
+        return float(head["table"]["hold"]["until_ms"] / 1000 - time.time())
+
+    cluster.catalog().create_table(table, SCHEMA, properties=STREAMING)
+    with spark_session(cluster) as spark, streaming(cluster, table):
+        spark.sql(f"SELECT n FROM firth.{table}").collect()
+        assert held_s() < 30
+        spark.sql(f"SELECT _file FROM firth.{table}").collect()
+        eventually(lambda: held_s() > 3_000 or None, "the hold")
+        spark.sql(f"DELETE FROM firth.{table} WHERE n = 0")
+        assert held_s() < 30
 
 
 def test_the_steps_of_trinos_create_table_find_an_empty_location(
