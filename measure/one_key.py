@@ -44,6 +44,8 @@ class Relay:
     def _accept(self) -> None:
         while True:
             client = self._server.accept()[0]
+            # Spark asks for the rest of a file and hangs up. What never left here must not count.
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 17)
             store = socket.create_connection(("127.0.0.1", self._store_port))
             for ends in ((client, store, False), (store, client, True)):
                 threading.Thread(target=self._copy, args=ends, daemon=True).start()
@@ -142,7 +144,7 @@ def main(shape: str, mb_per_s: str, seconds: str, *properties: str) -> None:
             seen = [""]
 
             def settled() -> bool | None:
-                time.sleep(30)
+                time.sleep(45)
                 seen.append(summary(cluster)["total-data-files"])
                 return seen[-1] == seen[-2] or None
 

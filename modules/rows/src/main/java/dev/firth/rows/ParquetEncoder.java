@@ -169,6 +169,7 @@ public final class ParquetEncoder {
   }
 
   private void addSorted(Group group, ParquetFile file, PartitionFinder finder) {
+    file.sortedBy(target.leavesBefore(target.children[target.indexOf(layout.keyFieldId())].name));
     KeyRuns section = new KeyRuns(layout.keyFieldId());
     Prefetch prefetch = new Prefetch();
     for (Run whole : group) {

@@ -69,8 +69,13 @@ public final class SoughtRows {
    * any runtime exception.
    */
   public static long[] hashesOf(StreamLayout layout, byte[] bytes) {
-    StoredFile file = new StoredFile(bytes);
-    long[] hashes = RowHashes.of(ParquetMerger.rowOf(layout, file), file, POSITION);
+    return hashesOf(layout, new StoredFile(bytes), bytes, 0);
+  }
+
+  /** The same for one of a file's {@link StoredFile#ranges}. */
+  public static long[] hashesOf(StreamLayout layout, StoredFile file, byte[] bytes, long position) {
+    long[] hashes =
+        RowHashes.of(ParquetMerger.rowOf(layout, file), file, bytes, position, POSITION);
     Arrays.sort(hashes);
     return hashes;
   }

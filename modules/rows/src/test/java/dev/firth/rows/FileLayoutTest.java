@@ -29,6 +29,7 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageLocation;
@@ -68,6 +69,17 @@ class FileLayoutTest {
     byte[] file = flush(1_000, 4_000, i -> i % 10 == 0 ? "robot-" + i : "robot-5");
 
     assertThat(footer(file).getRow_groups()).allMatch(group -> group.getNum_rows() < 300);
+  }
+
+  @Test
+  void theKeysDictionaryIsNotOfferedAsAFilter() throws IOException {
+    RowGroup group = footer(flush(100, 0, i -> "robot-" + i % 3)).getRow_groups().getFirst();
+
+    assertThat(group.getColumns().getFirst().getMeta_data().getEncodings())
+        .contains(Encoding.PLAIN_DICTIONARY, Encoding.PLAIN);
+    assertThat(group.getColumns().get(3).getMeta_data().getEncodings())
+        .contains(Encoding.PLAIN_DICTIONARY)
+        .doesNotContain(Encoding.PLAIN);
   }
 
   @Test

@@ -3,11 +3,15 @@ package dev.firth.tables;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.rows.SoughtRows;
+import dev.firth.rows.parquet.StoredFile;
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
+import dev.firth.store.Blob;
 import dev.firth.store.Storage;
 import dev.firth.tables.TableFiles.LiveFile;
 import dev.firth.tables.TableFiles.Version;
+import dev.firth.tables.head.Waves;
 import dev.firth.tables.manifest.Manifest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,8 +34,8 @@ public final class RowSearch {
 
   private static final int FILES_AT_ONCE = 32;
 
-  /** A larger file is passed over, and no more than this is read at once. */
-  private static final long FILE_BYTES = 32 << 20;
+  /** No more than this is read at once, so a larger file is read in parts. */
+  private static final int FILE_BYTES = 32 << 20;
 
   /** A writer's repeats come in runs, whose rows lie in the same few files. */
   private static final int KEPT_FILES = 256;
@@ -138,8 +142,7 @@ public final class RowSearch {
               version,
               manifest,
               Collectors.filtering(
-                  (LiveFile live) ->
-                      live.file().fileSizeInBytes() <= FILE_BYTES && rows.mayBeIn(live.file()),
+                  (LiveFile live) -> rows.mayBeIn(live.file()),
                   Collectors.mapping(LiveFile::withoutMetrics, Collectors.toList())))
           .thenAccept((List<LiveFile> found) -> candidates.addAll(found));
     }
@@ -151,7 +154,8 @@ public final class RowSearch {
       long limit = bytes + FILE_BYTES;
       while (searches.size() < count
           && !candidates.isEmpty()
-          && bytes + candidates.element().file().fileSizeInBytes() <= limit) {
+          && (searches.isEmpty()
+              || bytes + candidates.element().file().fileSizeInBytes() <= limit)) {
         searches.add(search(candidates.remove()));
       }
       return CompletableFuture.allOf(searches.toArray(CompletableFuture[]::new));
@@ -163,6 +167,8 @@ public final class RowSearch {
       CompletableFuture<long[]> hashes;
       if (key.isEmpty()) {
         hashes = completedFuture(new long[0]);
+      } else if (live.file().fileSizeInBytes() > FILE_BYTES) {
+        return searchInParts(key.get(), live.file().fileSizeInBytes());
       } else if (kept.get(key.get()) instanceof long[] known) {
         hashes = completedFuture(known);
       } else {
@@ -171,6 +177,51 @@ public final class RowSearch {
         hashes = read(table, key.get());
       }
       return hashes.thenAccept(found -> sought = sought.without(found));
+    }
+
+    private CompletableFuture<?> searchInParts(String key, long size) {
+      return range(key, size - Long.BYTES, Long.BYTES)
+          .thenApply(trailer -> (int) Math.min(StoredFile.footerBytes(trailer), FILE_BYTES))
+          .thenCompose(length -> range(key, size - length, length))
+          .thenCompose(
+              tail ->
+                  loop.compute(() -> Optional.of(new StoredFile(tail, size)))
+                      .exceptionally(_ -> Optional.empty()))
+          .thenCompose(
+              found ->
+                  found
+                      .map(
+                          file ->
+                              Waves.each(
+                                  file.ranges(FILE_BYTES), 1, part -> searchPart(key, file, part)))
+                      .orElseGet(Futures::done));
+    }
+
+    private CompletableFuture<Void> searchPart(String key, StoredFile file, StoredFile.Range part) {
+      String name = key + "#" + part.position();
+      long[] known = sought.isEmpty() ? new long[0] : kept.get(name);
+      CompletableFuture<long[]> hashes =
+          known != null
+              ? completedFuture(known)
+              : range(key, part.position(), part.length())
+                  .thenCompose(
+                      read ->
+                          loop.compute(
+                                  () ->
+                                      SoughtRows.hashesOf(
+                                          table.layout(), file, read, part.position()))
+                              .exceptionally(_ -> new long[0]))
+                  .thenApply(found -> keep(name, found));
+      return hashes.thenAccept(found -> sought = sought.without(found));
+    }
+
+    /** A file that is gone gives no bytes. */
+    private CompletableFuture<byte[]> range(String key, long position, int length) {
+      bytes += length;
+      reads++;
+      return storage
+          .getRange(key, position, length)
+          .thenApply(found -> found.map(Blob::bytes).orElse(new byte[0]));
     }
   }
 }

@@ -1,11 +1,17 @@
 package dev.firth.upkeep;
 
 import static dev.firth.upkeep.OneNode.SELF;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.rows.JsonRows;
+import dev.firth.rows.RowSchema;
+import dev.firth.rows.SoughtRows;
 import dev.firth.store.StoreException;
 import dev.firth.tables.Flush;
+import dev.firth.tables.StreamTable;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
@@ -68,16 +74,19 @@ class CompactionTest {
   @Test
   void aBusyTablesFlushesAreRewrittenOnceIntoLargeFiles() {
     Engine engine = new Engine(node);
+    String early = "{'robot': 19, 'n': %d}".formatted(written++);
     for (int i = 0; i < 40; i++) {
-      node.write(
-          SELF,
-          IntStream.range(0, 40).mapToObj(_ -> row(110_000)).collect(Collectors.joining("\n")));
+      String rows =
+          IntStream.range(0, 40).mapToObj(_ -> row(110_000)).collect(Collectors.joining("\n"));
+      node.write(SELF, i == 0 ? early + "\n" + rows : rows);
       node.loop.advance(FLUSH_MS);
     }
     node.loop.advance(30_000);
 
     assertThat(engine.files()).hasSizeLessThan(20);
     assertThat(node.count("compacted_bytes")).isBetween(Tiers.LARGE_BYTES * 99 / 100, 140_000_000L);
+    assertThat(tableHas(early)).isTrue();
+    assertThat(tableHas("{'robot': 18, 'n': 0}")).isFalse();
     assertThat(engine.numbers()).isEqualTo(upTo(written));
   }
 
@@ -211,6 +220,16 @@ class CompactionTest {
     flushes(100, 10);
 
     assertThat(node.liveFiles()).isEqualTo(100);
+  }
+
+  /** As a node looks for a repeat whose ID has no digest. */
+  private boolean tableHas(String row) {
+    StreamTable table = node.table();
+    RowSchema schema = RowSchema.of(table.layout(), table.layout().schemaId());
+    ByteBuffer bytes =
+        JsonRows.parse(schema, row.replace('\'', '"').getBytes(UTF_8), true).getFirst().bytes();
+    SoughtRows sought = SoughtRows.of(table.layout(), schema.schemaId(), 1, bytes);
+    return node.loop.await(node.tables.streams().finds(table, sought));
   }
 
   private void raceWith(Runnable delete) {

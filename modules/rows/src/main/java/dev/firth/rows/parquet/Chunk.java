@@ -26,6 +26,7 @@ final class Chunk {
    * @param dictionaryBytes how many of the bytes come before the first data page
    * @param rawBytes its size before compression
    * @param plainBytes its size in memory, once decoded
+   * @param listsPlain whether the footer names the plain encoding
    */
   record Written(
       Leaf leaf,
@@ -34,7 +35,7 @@ final class Chunk {
       long rawBytes,
       long plainBytes,
       boolean zstd,
-      boolean hasPlainPages,
+      boolean listsPlain,
       long levels,
       long nulls,
       Bounds bounds,
@@ -58,6 +59,7 @@ final class Chunk {
 
   private int pagesUntilTrial = Integer.MAX_VALUE;
   private boolean nearby;
+  private boolean sortKey;
 
   /** With {@code boundsPages}, each page's bounds are kept for a column index. */
   Chunk(Leaf leaf, Workspace workspace, boolean boundsPages) {
@@ -74,7 +76,17 @@ final class Chunk {
     Chunk next = new Chunk(leaf, workspace, boundsPages);
     next.bytesUntilSample = bytesUntilSample;
     next.shrinking = shrinking;
+    next.sortKey = sortKey;
     return next;
+  }
+
+  /**
+   * Says that the file is sorted by this column, whose bounds then skip nearly all that its
+   * dictionary could. Iceberg's Java reader fetches the dictionary of a chunk that lists no plain
+   * encoding by a request of its own, which for a small row group costs more than it can save.
+   */
+  void markSortKey() {
+    sortKey = true;
   }
 
   /** Lets a long chunk be a little larger, if that makes compressing it faster. */
@@ -151,7 +163,7 @@ final class Chunk {
         rawBytes,
         plainBytes,
         zstd,
-        hasPlainPages,
+        hasPlainPages || sortKey,
         levels,
         nulls,
         bounds,

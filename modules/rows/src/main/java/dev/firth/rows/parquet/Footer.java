@@ -200,11 +200,11 @@ final class Footer {
     Leaf leaf = chunk.leaf();
     boolean indexed = chunk.dictionaryBytes() > 0;
     thrift.structItem().i64(2, 0).struct(3).i32(1, leaf.physical().code);
-    thrift.list(2, Thrift.I32, indexed && chunk.hasPlainPages() ? 3 : 2).item(Page.RLE);
+    thrift.list(2, Thrift.I32, indexed && chunk.listsPlain() ? 3 : 2).item(Page.RLE);
     if (indexed) {
       thrift.item(Page.PLAIN_DICTIONARY);
     }
-    if (chunk.hasPlainPages()) {
+    if (chunk.listsPlain()) {
       thrift.item(Page.PLAIN);
     }
     thrift.list(3, Thrift.BINARY, leaf.path().size());

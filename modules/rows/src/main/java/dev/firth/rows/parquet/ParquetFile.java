@@ -121,6 +121,11 @@ public final class ParquetFile implements AutoCloseable {
     cutPages(false);
   }
 
+  /** Says that the rows will come in order of the column with this place among the leaves. */
+  public void sortedBy(int column) {
+    chunks[column].markSortKey();
+  }
+
   /** Ends the row group, if it has a row. */
   public void endGroup() {
     if (rows == groupFirstRow) {

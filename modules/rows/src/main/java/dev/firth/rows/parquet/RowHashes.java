@@ -1,7 +1,5 @@
 package dev.firth.rows.parquet;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.firth.rows.format.Field;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -14,18 +12,28 @@ import java.util.Set;
 public final class RowHashes {
   private RowHashes() {}
 
-  /** The hashes in the file's order, without the top-level columns that are left out. */
-  public static long[] of(Field row, StoredFile file, Set<String> leftOut) {
-    long[] sums = new long[Math.toIntExact(file.rows())];
+  /**
+   * The hashes in the file's order, without the top-level columns that are left out. They are those
+   * of the row groups within the bytes, which begin at the given position in the file.
+   */
+  public static long[] of(
+      Field row, StoredFile file, byte[] bytes, long position, Set<String> leftOut) {
+    List<StoredFile.StoredGroup> groups =
+        file.groups.stream()
+            .filter(group -> group.start() >= position && group.end() <= position + bytes.length)
+            .toList();
+    long[] sums = new long[groups.stream().mapToInt(StoredFile.StoredGroup::rows).sum()];
     List<Leaf> leaves = Leaf.of(row);
     try (Workspace workspace = Workspace.borrow()) {
-      byte[] bytes = requireNonNull(file.bytes, "the whole file");
       int firstRow = 0;
-      for (StoredFile.StoredGroup group : file.groups) {
+      for (StoredFile.StoredGroup group : groups) {
         for (int i = 0; i < leaves.size(); i++) {
           Leaf leaf = leaves.get(i);
           if (!leftOut.contains(leaf.path().getFirst())) {
-            add(DecodedColumn.of(leaf, group.chunks().get(i), bytes, 0, workspace), firstRow, sums);
+            add(
+                DecodedColumn.of(leaf, group.chunks().get(i), bytes, position, workspace),
+                firstRow,
+                sums);
           }
         }
         firstRow += group.rows();

@@ -37,6 +37,9 @@ public final class StoredFile {
     }
   }
 
+  /** Some of the file's bytes, which hold whole row groups. */
+  public record Range(long position, int length) {}
+
   final List<StoredGroup> groups = new ArrayList<>();
   final byte @Nullable [] bytes;
 
@@ -88,6 +91,17 @@ public final class StoredFile {
 
   public long rows() {
     return groups.stream().mapToLong(StoredGroup::rows).sum();
+  }
+
+  /** All its row groups, in ranges of at most so many bytes, or of one group. */
+  public List<Range> ranges(int mostBytes) {
+    List<Range> ranges = new ArrayList<>();
+    for (StoredGroup group : groups) {
+      boolean joins = !ranges.isEmpty() && group.end() - ranges.getLast().position <= mostBytes;
+      long start = joins ? ranges.removeLast().position : group.start();
+      ranges.add(new Range(start, Math.toIntExact(group.end() - start)));
+    }
+    return ranges;
   }
 
   /** How much memory its columns take once decoded. */
