@@ -117,7 +117,8 @@ def report(cluster: DevCluster, relay: Relay, spark: Any, rows: int) -> None:
     print(f"{size / 1e6:.0f} MB in {totals['total-data-files']} files")
     for name, query in engines(cluster, relay, spark).items():
         relay.bytes = relay.requests = 0
-        assert query() == rows and relay.bytes
+        assert query() == rows
+        assert relay.bytes, "the query went past the relay"
         print(f"  {name}: {100 * relay.bytes / size:.1f}% in {relay.requests} requests", flush=True)
 
 
