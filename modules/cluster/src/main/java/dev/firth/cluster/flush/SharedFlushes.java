@@ -14,7 +14,6 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.tables.Flush;
-import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
@@ -38,11 +37,16 @@ public final class SharedFlushes {
   /** With less than this in each segment, a table's reads would cost more than they save. */
   private static final int HOT_SECTION_BYTES = 512 << 10;
 
-  /** Some of a table's parts of a log, and what {@link Flush} says of their times. */
+  /**
+   * Some of a table's parts of a log, and what {@link Flush} says of their times.
+   *
+   * @param from for each bucket, the first offset that is wanted; empty for all the rows
+   */
   public record Request(
       TableRef table,
       String incarnation,
       List<PartRef> parts,
+      List<Long> from,
       long bytes,
       long oldestAckMs,
       long throughMs) {}
@@ -94,7 +98,8 @@ public final class SharedFlushes {
     }
     List<PartRef> parts = sections.stream().map(Section::ref).toList();
     TableRef table = sections.getFirst().table();
-    return delegate(new Request(table, context.self().id(), parts, bytes, oldestAckMs, throughMs));
+    return delegate(
+        new Request(table, context.self().id(), parts, List.of(), bytes, oldestAckMs, throughMs));
   }
 
   /** Has a helper write a flush, if one will. */
@@ -130,7 +135,7 @@ public final class SharedFlushes {
     }
   }
 
-  /** Writes one of this node's own flushes again, after its upload has failed. */
+  /** Writes one of this node's own flushes again, from its log. */
   CompletableFuture<Flush> rewrite(Request request) {
     return rewriting.run(
         request.bytes(),
@@ -176,25 +181,26 @@ public final class SharedFlushes {
             });
   }
 
-  /** The table is loaded afresh, since the rows may have a schema that this node has not seen. */
   private CompletableFuture<Flush> flush(Request request) {
     DeadLog log = new DeadLog(context.loop(), context.storage(), request.incarnation());
-    FlushWriter writer = new FlushWriter(context);
     return Futures.both(
-        context.streams().load(request.table()),
-        log.rows(request.table(), request.parts()),
-        (found, parts) -> {
-          StreamTable table = found.orElseThrow(() -> KnownTables.gone(request.table()));
-          return writer
-              .encode(table.layout(), () -> parts.stream().flatMap(List::stream).toList())
-              .thenCompose(
-                  encoded ->
-                      writer.upload(
-                          table,
-                          request.incarnation(),
-                          encoded,
-                          request.oldestAckMs(),
-                          request.throughMs()));
-        });
+            context.streams().load(request.table()),
+            log.named(request.table(), request.parts()),
+            (found, parts) ->
+                new LogFlushWriter(context)
+                    .write(
+                        found.orElseThrow(() -> KnownTables.gone(request.table())),
+                        log,
+                        parts,
+                        request.from(),
+                        () -> {}))
+        .thenApply(
+            flush ->
+                new Flush(
+                    flush.ranges(),
+                    flush.files(),
+                    request.oldestAckMs(),
+                    request.throughMs(),
+                    flush.tie()));
   }
 }

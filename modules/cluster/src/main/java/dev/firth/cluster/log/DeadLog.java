@@ -40,7 +40,7 @@ public final class DeadLog {
   private static final int PROBE_SLOTS = 16;
 
   /** So many slots are read at a time. They are 15 s of log, and a well owner leaves fewer. */
-  private static final int WAVE_SLOTS = 256;
+  public static final int WAVE_SLOTS = 256;
 
   /** Tables with less than this are read together, in one request for each segment. */
   private static final int SMALL_PART_BYTES = 128 << 10;
@@ -203,38 +203,52 @@ public final class DeadLog {
     heardEnd = end;
   }
 
-  /** Reads a part's shares, and checks each against its checksum. */
+  /**
+   * Reads a part's shares, and checks each against its digest. A live log's writer may have deleted
+   * the segment since, so only the caller can tell whether a failure is damage.
+   */
   public CompletableFuture<List<LoggedRows>> rows(Part part) {
-    return bytes(part)
-        .thenCompose(bytes -> loop.compute(() -> shares(part, bytes)))
-        .whenComplete((_, error) -> storage.damage().report(part.table().name(), error));
+    return bytes(part).thenCompose(bytes -> loop.compute(() -> shares(part, bytes)));
   }
 
-  /**
-   * Reads the shares of one part of a live log. Its writer may have deleted the segment since, so a
-   * failure is no sign of damage.
-   */
-  public CompletableFuture<List<List<LoggedRows>>> rows(TableRef table, List<PartRef> named) {
+  /** Reads a table's parts in some slots, each of which must have any. */
+  public CompletableFuture<List<Part>> parts(TableRef table, List<Long> named) {
+    return Futures.each(named, slot -> readSlot(slot, 0))
+        .thenApply(_ -> named.stream().flatMap(slot -> partsIn(slot, table).stream()).toList());
+  }
+
+  /** Reads some of a table's parts, and gives them their true offsets. */
+  public CompletableFuture<List<Part>> named(TableRef table, List<PartRef> refs) {
     return Futures.each(
-            named.stream().map(ref -> ref.id().slot()).distinct().toList(),
+            refs.stream().map(ref -> ref.id().slot()).distinct().toList(),
             slot -> readSlot(slot, 0))
-        .thenCompose(
-            _ ->
-                Futures.map(
-                    named,
-                    ref -> {
-                      Part part = part(table, ref);
-                      return bytes(part).thenCompose(bytes -> loop.bulk(() -> shares(part, bytes)));
-                    }));
+        .thenApply(_ -> refs.stream().map(ref -> part(table, ref)).toList());
   }
 
   private Part part(TableRef table, PartRef ref) {
     long slot = ref.id().slot();
-    return parts(slot, slot + 1).stream()
-        .filter(part -> part.table().equals(table) && part.id().equals(ref.id()))
+    return partsIn(slot, table).stream()
+        .filter(part -> part.id().equals(ref.id()))
         .findAny()
         .orElseThrow(() -> DamagedException.missing(Segment.key(incarnation, slot)))
         .skipping(ref.skipped());
+  }
+
+  private List<Part> partsIn(long slot, TableRef table) {
+    List<Part> found =
+        parts(slot, slot + 1).stream().filter(part -> part.table().equals(table)).toList();
+    if (found.isEmpty()) {
+      throw DamagedException.missing(Segment.key(incarnation, slot));
+    }
+    return found;
+  }
+
+  /** The slot that the last {@link #peek} found empty or sealed, if it came so far. */
+  public OptionalLong peekedEnd(long replayStart) {
+    long end = firstUnread(replayStart);
+    return end == lastSeenEmpty || slots.containsKey(end)
+        ? OptionalLong.of(end)
+        : OptionalLong.empty();
   }
 
   /** The segments of all logs, without the seals. */

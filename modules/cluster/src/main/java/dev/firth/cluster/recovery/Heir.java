@@ -31,6 +31,7 @@ public final class Heir {
   private final StoredRoster roster;
   private final Health health;
   private final Takeover.Tools tools;
+  private final SilentLogs silentLogs;
   private Map<Watch, Takeover> takeovers = new LinkedHashMap<>();
 
   public Heir(
@@ -54,6 +55,11 @@ public final class Heir {
             ids,
             bundles,
             new ReplayMemory(context.bufferBytes()));
+    this.silentLogs = new SilentLogs(tools);
+  }
+
+  public SilentLogs silentLogs() {
+    return silentLogs;
   }
 
   public void start() {

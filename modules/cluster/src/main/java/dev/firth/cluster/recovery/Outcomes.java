@@ -18,8 +18,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * heir comes to the same answer.
  */
 final class Outcomes {
+  /** The parts of an unsealed log that are known to count. No other share is before the time. */
+  record SoFar(List<Part> parts, long throughMs) {}
+
   private final Context context;
   private final String incarnation;
   private final RoundOutcomes rounds;
@@ -78,17 +83,7 @@ final class Outcomes {
                     : completedFuture(true));
     // One coordinator that is not decided must not hold up the rescues of other tables.
     return Futures.within(context.loop(), Timing.TURN_MS, "Reading a bundle's outcome", outcomes)
-        .thenCompose(
-            commits -> {
-              List<Part> left = new ArrayList<>(parts);
-              for (int i = parts.size() - 1; i >= 0; i--) {
-                if (!commits.get(i)) {
-                  Map<Integer, Long> rows = left.remove(i).rowsByBucket();
-                  left.subList(i, left.size()).replaceAll(later -> later.skipping(rows));
-                }
-              }
-              return rounds.counted(table, inOrderOfTime(left));
-            });
+        .thenCompose(commits -> rounds.counted(table, withoutAborted(parts, commits)));
   }
 
   /**
@@ -96,6 +91,47 @@ final class Outcomes {
    * count.
    */
   static List<Part> certain(List<Part> logged) {
+    long end = firstOpenSlot(logged);
+    return inOrderOfTime(withoutNotedAborts(logged).stream().filter(p -> p.slot() < end).toList());
+  }
+
+  /**
+   * Of all that an unsealed log had acknowledged of one table by a time, what counts. It stops at
+   * the first part that is undecided or may be later, and speaks for no time after that part's.
+   */
+  CompletableFuture<SoFar> countedBy(List<Part> logged, long wallMs) {
+    List<Part> parts = withoutNotedAborts(logged);
+    long openSlot = firstOpenSlot(logged);
+    return Futures.map(parts, part -> outcomeNow(part, openSlot))
+        .thenApply(
+            outcomes -> {
+              List<Boolean> commits =
+                  outcomes.stream().takeWhile(Optional::isPresent).map(Optional::get).toList();
+              List<Part> decided = withoutAborted(parts.subList(0, commits.size()), commits);
+              List<Part> known =
+                  decided.stream().takeWhile(part -> part.throughWallMs() <= wallMs).toList();
+              return new SoFar(
+                  known,
+                  Stream.concat(
+                          decided.stream().skip(known.size()), parts.stream().skip(commits.size()))
+                      .mapToLong(Part::loggedWallMs)
+                      .reduce(wallMs, Math::min));
+            });
+  }
+
+  private CompletableFuture<Optional<Boolean>> outcomeNow(Part part, long openSlot) {
+    if (part.round() != null) {
+      return completedFuture(Optional.empty());
+    } else if (part.slot() >= openSlot && part.tentative() instanceof Note.Tentative bundle) {
+      return readings
+          .computeIfAbsent(bundle.coordinator(), this::read)
+          .thenApply(stored -> Optional.ofNullable(stored.commits(bundle.bundle())));
+    }
+    return completedFuture(Optional.of(true));
+  }
+
+  /** The log's writer had learnt the outcome of every part in the slots before this. */
+  private static long firstOpenSlot(List<Part> logged) {
     long openSlot = Long.MAX_VALUE;
     for (Part part : logged) {
       if (part.tentative() instanceof Note.Tentative bundle) {
@@ -104,8 +140,18 @@ final class Outcomes {
         openSlot = Math.min(openSlot, part.slot());
       }
     }
-    long end = openSlot;
-    return inOrderOfTime(withoutNotedAborts(logged).stream().filter(p -> p.slot() < end).toList());
+    return openSlot;
+  }
+
+  private static List<Part> withoutAborted(List<Part> parts, List<Boolean> commits) {
+    List<Part> left = new ArrayList<>(parts);
+    for (int i = parts.size() - 1; i >= 0; i--) {
+      if (!commits.get(i)) {
+        Map<Integer, Long> rows = left.remove(i).rowsByBucket();
+        left.subList(i, left.size()).replaceAll(later -> later.skipping(rows));
+      }
+    }
+    return inOrderOfTime(left);
   }
 
   static List<Part> withEntries(List<Part> parts) {

@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -201,7 +200,8 @@ class LogTest {
 
     replace(good);
     loop.await(
-        heir.rows(TABLE, List.of(new PartRef(new PartId(0, 0), Map.of())))
+        heir.parts(TABLE, List.of(0L))
+            .thenCompose(parts -> heir.rows(parts.getFirst()))
             .exceptionally(_ -> List.of()));
 
     assertThatThrownBy(() -> loop.await(heir.rows(unknown))).hasMessageContaining("is corrupt");
