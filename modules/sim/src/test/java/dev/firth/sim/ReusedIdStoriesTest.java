@@ -34,7 +34,7 @@ final class ReusedIdStoriesTest {
     story.until(loaded::isDone);
     stream.describe(loaded.join());
 
-    assertThat(sendOtherRows(story, loaded.join(), "story:0"))
+    assertThat(sendOtherRows(story, loaded.join(), first.id()))
         .isInstanceOfSatisfying(
             Answer.Refusal.class, r -> assertThat(r.code()).isEqualTo(ErrorCode.ID_REUSED));
     assertThat(story.<Answer>await(then -> stream.repeat(first, then)))

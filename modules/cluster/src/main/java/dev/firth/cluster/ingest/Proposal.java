@@ -10,9 +10,16 @@ import java.util.List;
  * @param buckets the N under which the writes were split
  * @param grantedCost the room that this owner has granted the coordinator, or 0
  * @param patienceMs within this time the rows follow, if they do
+ * @param thorough whether asking again is slow, so that owners wait for their lookups and make them
+ *     in every bucket
  */
 public record Proposal(
-    long lastPart, int buckets, long grantedCost, long patienceMs, List<Write> writes) {
+    long lastPart,
+    int buckets,
+    long grantedCost,
+    long patienceMs,
+    boolean thorough,
+    List<Write> writes) {
   public static final int HOME_ELSEWHERE = -1;
 
   /**

@@ -104,8 +104,9 @@ final class ProposalReview {
     }
     // Only the home can tell that an ID is new, unless an earlier release has stored it elsewhere.
     boolean decides = number == write.home() || !bucket.ids().homed();
+    boolean asked = write.repeat() || proposal.thorough();
     Sighting sighting =
-        decides ? bucket.ids().recall(id) : write.repeat() ? bucket.ids().find(id) : Sighting.NEVER;
+        decides ? bucket.ids().recall(id) : asked ? bucket.ids().find(id) : Sighting.NEVER;
     if (sighting instanceof Sighting.Pending pending) {
       Futures.on(pending.ready(), _ -> {}, error -> bucket.ids().lookupFailed(id, error));
       awaited.add(pending.ready());
