@@ -28,7 +28,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that were made for one definition of a table arrive under another. */
 final class ChangedTableTest {
@@ -324,12 +323,8 @@ final class ChangedTableTest {
     assertThat(writer.write(builder.build()).join().parts().getFirst().rows()).isEqualTo(2);
   }
 
-  /** The Java client of 0.1.0 sends such shares, and cannot split them again. */
   @Test
-  @ExpectedToFail(
-      value = "A share must lie in one bucket, and only its sender splits it",
-      withExceptions = AssertionError.class)
-  void aShareThatWasSplitBeforeADoublingIsTaken() throws Exception {
+  void aSpreadShareThatWasMadeBeforeADoublingIsTaken() throws Exception {
     Rows rows =
         writer.encode(ROBOTS.stream().map(r -> Map.<String, Object>of("robot", r)).toList());
     Rows.Part part = rows.parts().getFirst();
@@ -339,15 +334,17 @@ final class ChangedTableTest {
         BareShares.send(
             cluster,
             new Share(
-                rows.layout().table(),
-                part.bucket(),
-                "w:1",
-                Place.ALONE,
-                rows.layout().schemaId(),
-                part.rowCount(),
-                part.bytes()));
+                    rows.layout().table(),
+                    0,
+                    "w:1",
+                    Place.ALONE,
+                    rows.layout().schemaId(),
+                    part.rowCount(),
+                    part.bytes())
+                .asSpread());
 
-    assertThat(answer).isInstanceOf(Answer.Ack.class);
+    assertThat(((Answer.Ack) answer).parts().stream().mapToInt(Answer.Ack::rows).sum())
+        .isEqualTo(ROBOTS.size());
   }
 
   private Rows encodedOnly(Map<String, Object> row) {
