@@ -18,7 +18,7 @@ A file that is gone stays an error, since that is also what a lost file looks li
 
 **Bad rows** go through a node into the import's kept folder, named by attempt, so that only the winner's count, and they go with the table.
 The CSV parser keeps no text. Instead of copying every record, a range that had bad rows is read again for their lines.
-With a limit above 0, JSON gets a parser for each row, so that a torn line cannot swallow the next. Neither cost has been measured.
+With a limit above 0, JSON gets a parser for each row, so that a torn line cannot swallow the next. That takes 116 MB of JSON Lines from 3.4 to 3.9 s of CPU to 6.2 to 6.5 s (three runs each). The second read has not been measured.
 
 **Wrong turns.**
 - The first mapping of ranges gave a file's growth to every range that ended at its old end. After a file had shrunk, several did, and a second mend would have doubled rows. Found by reading; `PinnedFilesTest` shrinks first.

@@ -21,7 +21,16 @@ That also refuses a rare field in another case that the sample missed, which `--
 **Folder columns in Parquet** are a constant chunk that is added to each row group, and a column is left out by dropping it from the footer.
 Both keep the copying of pages. Converting row by row would have needed less code, but is the slow path, and such folders are the large imports.
 
+**Cost**, in user CPU seconds of the command, three alternating runs each on three cores of a shared machine:
+
+| Case | 0.3.0 | Now |
+|---|---|---|
+| 168 MB of CSV | 4.2 to 4.7 | 4.2 to 4.6; under a folder with a column, 4.3 to 4.7 |
+| The same, into partitions | 6.5 to 7.5 | 6.8 to 7.2 |
+| Planning 16 files of 90,000 short rows | 2.8 to 3.4, for 10,000 rows of each | 5.0 to 5.4 |
+
 **Wrong turns.**
+- Dropping the limit of 10,000 rows alone took that plan to 15 s, all cells going through regular expressions. Plain decimals now skip them.
 - The first rule refused any zero byte. A variant of the sample file with one zero inside a text, which loses nothing, was then refused. Now only a run, or one at a cell's start, is.
 - Under the new check of headers, JSON below a comment was refused as a CSV file without a header. It now has its own message.
 

@@ -43,6 +43,10 @@ record Readers(
     @Nullable BadRows badRows,
     Consumer<String> notes) {
   private static final int SAMPLED_FILES = 16;
+
+  /** A parsed megabyte of short rows takes tens of megabytes. */
+  private static final int SAMPLES_AT_ONCE = 4;
+
   private static final int TRIED_BYTES = 256 << 10;
   private static final List<String> NEVER_EMPTY = List.of(".parquet", ".gz");
 
@@ -132,7 +136,7 @@ record Readers(
     Map<InputFile, Sampled> types = new ConcurrentHashMap<>();
     Parallel.each(
         sample,
-        SAMPLED_FILES,
+        SAMPLES_AT_ONCE,
         file ->
             types.put(
                 file,

@@ -31,12 +31,16 @@ public final class CellTypes {
 
   private static final Pattern INTEGER = Pattern.compile("-?\\d+");
 
+  private static final int EXACT_DIGITS = 15;
+
   private CellTypes() {}
 
   /** For a CSV cell. Every number is a double until the file's decimal mark is known. */
   static Type of(String cell) {
     String text = cell.strip();
-    if (Spelling.isNull(text)) {
+    if (isPlainNumber(text)) {
+      return Types.DoubleType.get();
+    } else if (Spelling.isNull(text)) {
       return Widening.NOTHING;
     } else if (isTruth(text)) {
       return Types.BooleanType.get();
@@ -55,6 +59,22 @@ public final class CellTypes {
     }
     BigInteger integer = new BigInteger(number);
     return integer.bitLength() < Long.SIZE ? Widening.integer(integer.longValue()) : STRING;
+  }
+
+  /** Digits with no needless zero and at most one point, few enough for a double. Most are so. */
+  static boolean isPlainNumber(String text) {
+    int first = text.startsWith("-") ? 1 : 0;
+    int point = text.indexOf('.');
+    int whole = (point < 0 ? text.length() : point) - first;
+    if (whole < 1 || text.length() > EXACT_DIGITS || (whole > 1 && text.charAt(first) == '0')) {
+      return false;
+    }
+    for (int i = first; i < text.length(); i++) {
+      if (i != point && (text.charAt(i) < '0' || text.charAt(i) > '9')) {
+        return false;
+      }
+    }
+    return point != text.length() - 1;
   }
 
   static boolean isTruth(String text) {

@@ -5,12 +5,10 @@ import dev.firth.importer.schema.Widening;
 import dev.firth.importer.text.ReadOptions.DecimalMark;
 import dev.firth.rows.format.BadValue;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.types.Type;
@@ -36,7 +34,7 @@ final class CsvInference {
 
   Type roughType(List<CsvRecord> some, int column) {
     Type type = Widening.NOTHING;
-    Iterator<String> cells = values(some, column).distinct().iterator();
+    Iterator<String> cells = values(some, column).iterator();
     while (cells.hasNext() && !type.equals(Types.StringType.get())) {
       String cell = cells.next();
       boolean list = options.decimalMark() == DecimalMark.POINT && isOnlyAList(cell);
@@ -53,18 +51,27 @@ final class CsvInference {
 
   Type numberType(int column, String name, Spelling spelling) {
     Type type = Widening.NOTHING;
-    Set<String> seen = new HashSet<>();
     for (CsvRecord row : rows) {
-      if (hasValue(row, column) && seen.add(row.getField(column))) {
+      if (hasValue(row, column)) {
         try {
-          String number = spelling.standard(Types.DoubleType.get(), name, row.getField(column));
-          type = Widening.merge(type, CellTypes.ofNumber(number), name, true);
+          type = Widening.merge(type, numberType(row.getField(column), name, spelling), name, true);
         } catch (BadValue bad) {
           throw new BadLine(row.getStartingLineNumber(), bad);
         }
       }
     }
     return type;
+  }
+
+  private static Type numberType(String cell, String name, Spelling spelling) {
+    if (CellTypes.isPlainNumber(cell)) {
+      if (cell.indexOf('.') < 0) {
+        return Types.LongType.get();
+      } else if (spelling.mark() == DecimalMark.POINT) {
+        return Types.DoubleType.get();
+      }
+    }
+    return CellTypes.ofNumber(spelling.standard(Types.DoubleType.get(), name, cell));
   }
 
   /** Refuses a column that is to be of numbers, though its cells could be lists. */
