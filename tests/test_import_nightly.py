@@ -151,6 +151,9 @@ def test_the_status_says_why_an_import_stopped(
         return text if "It has failed, 50% done" in text else None
 
     assert "1.csv, line 300002" in eventually(failed, "the failure to show", limit_s=10)
+    with firth.Client(cluster.url) as client:
+        client.bulk_import(table).heartbeat("another", 0.5, 0.005)
+    assert "75% done, with about 0:01:40 left" in cluster.firth("import", "status", table).stdout
     assert "after 1 of 2 parts" in cluster.firth("import", "abort", table).stdout
     listed = json.loads(cluster.firth("import", "list", "--json").stdout)["imports"]
     assert [one["progress"] for one in listed if one["id"] == table] == [0.5]

@@ -156,3 +156,24 @@ def test_spark_reads_pyarrows_files(cluster: DevCluster, table: str, spark: Any)
     assert found["id"].to_pylist() == [n and str(n) for n in rows["id"].to_pylist()]
     for condition in ["price < -1", "day = date '1969-12-31'", "text > 'n'", "wide < 0"]:
         assert [row.n for row in read.where(condition).sort("n").collect()] == [0, 3, 6], condition
+
+
+def test_a_replace_takes_away_rows_that_have_delete_files(
+    cluster: DevCluster, table: str, spark: Any
+) -> None:
+    def load(numbers: list[int], schema: pa.Schema = None, **plan: Any) -> None:
+        bulk = Bulk(cluster, table, 1, schema, **plan)
+        bulk.work(0, parquet(pa.table({"n": numbers})))
+        bulk.commit()
+
+    merging = {"write.delete.mode": "merge-on-read"}
+    load([1, 2, 3], pa.schema([("n", pa.int64())]), properties=merging)
+    spark.sql(f"DELETE FROM firth.{table} WHERE n = 2")
+    load([2, 4], replace="table")
+
+    spark.sql(f"REFRESH TABLE firth.{table}")
+    assert sorted(row.n for row in spark.table(f"firth.{table}").collect()) == [2, 4]
+    deletes = [
+        s.summary["total-delete-files"] for s in cluster.catalog().load_table(table).snapshots()
+    ]
+    assert deletes == ["0", "1", "0"]

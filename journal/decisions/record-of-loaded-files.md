@@ -33,7 +33,7 @@ The price of hashes is that a refusal names the file, but not the import that lo
 | Names | First night | Later |
 |---|---|---|
 | By robot, then date | 2.4 to 2.9 s | 3.7 to 4.4 s in the tenth night |
-| By date | 2.3 to 2.8 s | BYDATE |
+| By date | 2.3 to 2.8 s | 2.2 to 2.6 s in the tenth night |
 
 The first grows by about 0.15 s for each million, which would be a minute after a year. That was not run.
 

@@ -12,7 +12,8 @@ The swap requires that the old manifests are still there, and that no import and
 Without the count of imports, four cases of `ReplacingTest` fail. The 16 usual runs of `RacingLoadsStoriesTest` do not notice, since their plans all name files and the record's own check serialises them.
 
 Streamed rows that arrive meanwhile stay, as if they had followed the import. Their commits merge small manifests every few seconds, so a second try keeps what the first has read and written.
-BUSY
+On two nodes and a store with 50-200 ms, ten replaces in a row of the very partition that a stream was filling committed in 1.4 to 2.0 s each, and the rows left were a gapless tail of the stream.
+Replacing 20,000 files of ten columns, in 100 parts, took 1.2 s to commit on a store with 5-20 ms. Each figure is of one run, and larger tables were not tried.
 
 ## Streamed rows
 

@@ -205,6 +205,20 @@ class BulkImport:
         else:
             self._call("POST", f"{below}?wait_ms=0", body)
 
+    def heartbeat(
+        self, worker: str, parts_under_way: float = 0, parts_per_second: float | None = None
+    ) -> None:
+        """Tells the status how far a worker is, about every 10 s. Without a speed, it has stopped.
+
+        `parts_under_way` is the sum of the fractions that it has done of unreported parts.
+        """
+        body = {
+            "parts_under_way": parts_under_way,
+            "parts_per_second": parts_per_second or 0,
+            "stopped": parts_per_second is None,
+        }
+        self._call("PUT", f"/workers/{segment(worker)}", body)
+
     def report_failure(self, part: int, message: str) -> None:
         """Tells the status why a part could not be done. It can still be tried again."""
         self._call("PUT", f"/parts/{part}/failure", {"message": message})
