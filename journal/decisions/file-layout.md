@@ -52,6 +52,8 @@ Flushes of earlier releases are one row group, which is sorted as it is decoded.
 | Cut the key range into windows by the footers' bounds | Decodes groups more than once, and fails for keys without bounds. Not built. |
 | Upload in parts | Would free the 128 MiB of output, but the store's interface has no such put, and abandoned uploads need collecting. Not built: small nodes make smaller files. |
 
+A node of 768 MB, the least allowed, took 7 MB/s of frames for 70 s and made files of 54 to 63 MiB, with every row there once.
+
 The merge is slower than the old one: 176 MB/s against 189 on events from 8 MB flushes, and 142 against 183 from 150 kB ones. On frames it is 942 against 1,178, and 959 against 1,510. It writes 64 groups where the old one wrote a few.
 
 Files of 4 to 16 MiB used to stay as they were, and are now rewritten. For `fleet`'s 240 MB/s of events that is about 1.4 cores more in the steady state, which a short benchmark only partly sees.
@@ -69,6 +71,7 @@ And the search for a repeat without a digest passed over files above 32 MiB; it 
 | Events, 8 MB/s, 358 MB | As flushed | 31 | 6.6% | 6.2% | 6.2% | 100-111 |
 | | Settled | 4 | 1.7% | 1.7% | 1.7% | 18-20 |
 | Frames, 5 MB/s, 300 MB | As flushed | 34 | 6.4% | 5.9% | 5.8% | 105-111 |
+| | Settled | 3 | 1.7% | 1.7% | 1.7% | 13-16 |
 | Frames, 20 MB/s, 601 MB | As flushed | 39 | 3.2% | 2.9% | 2.9% | 119-138 |
 | | Settled | 19 | 2.0% | 1.9% | 1.9% | 60-76 |
 | | Settled, all rewritten | 6 | 1.8% | 1.8% | 1.8% | 24-30 |
