@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class HeadChecks {
   private final Map<TableName, Long> counters = new HashMap<>();
   private final Map<TableName, UUID> tables = new HashMap<>();
+ private final Map<String, TableName> folders = new HashMap<>();
 
   /** Evidence that no head has been seen to fit yet. Once one has, its counter stands for it. */
   private final Map<TableName, Set<Evidence>> unmet = new HashMap<>();
@@ -80,18 +81,18 @@ final class HeadChecks {
       }
       counters.put(name, head.counter());
       if (head.table() instanceof Head.Table table) {
-        tables.put(name, table.uuid());
+        UUID last = tables.put(name, table.uuid());
+ if (!table.uuid().equals(last)) {
+   if (last != null) { folders.remove(Keys.table(last)); }
+   folders.put(Keys.table(table.uuid()), name);
+ }
       }
     }
   }
 
   /** The table in whose folder a key lies, if this process has met it. */
   @Nullable TableName tableOf(String key) {
-    return tables.entrySet().stream()
-        .filter(table -> key.startsWith(Keys.table(table.getValue())))
-        .map(Map.Entry::getKey)
-        .findAny()
-        .orElse(null);
+    return Keys.tableFolder(key).map(folders::get).orElse(null);
   }
 
   /** Parses what the store held for a head, unless that is the one already at hand. */
