@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class HeadChecks {
   private final Map<TableName, Long> counters = new HashMap<>();
   private final Map<TableName, UUID> tables = new HashMap<>();
- private final Map<String, TableName> folders = new HashMap<>();
+  private final Map<String, TableName> folders = new HashMap<>();
 
   /** Evidence that no head has been seen to fit yet. Once one has, its counter stands for it. */
   private final Map<TableName, Set<Evidence>> unmet = new HashMap<>();
@@ -82,10 +82,12 @@ final class HeadChecks {
       counters.put(name, head.counter());
       if (head.table() instanceof Head.Table table) {
         UUID last = tables.put(name, table.uuid());
- if (!table.uuid().equals(last)) {
-   if (last != null) { folders.remove(Keys.table(last)); }
-   folders.put(Keys.table(table.uuid()), name);
- }
+        if (!table.uuid().equals(last)) {
+          if (last != null) {
+            folders.remove(Keys.table(last));
+          }
+          folders.put(Keys.table(table.uuid()), name);
+        }
       }
     }
   }
