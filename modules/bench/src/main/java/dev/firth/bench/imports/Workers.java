@@ -9,17 +9,20 @@ import dev.firth.bench.Slice;
 import dev.firth.bench.check.Breach;
 import dev.firth.bench.check.Violations;
 import dev.firth.bench.model.ImportModel;
-import dev.firth.bench.model.Shape;
 import dev.firth.client.BulkImport;
 import dev.firth.client.FirthClient;
 import dev.firth.client.PartReport;
 import dev.firth.wire.FirthException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
@@ -27,8 +30,6 @@ import org.apache.iceberg.SchemaParser;
 
 /** One process's share of the import workers. */
 public final class Workers {
-  private static final double REHEARSAL_BYTES = 16e6;
-
   private final Supplier<FirthClient> newClient;
   private final PartFiles partFiles;
   private final Violations violations;
@@ -37,6 +38,14 @@ public final class Workers {
   private final Semaphore encoding = new Semaphore(1);
 
   private final Semaphore filesInMemory = new Semaphore(8);
+
+  /** Off the heap, so that they take no room from writes that wait. */
+  private final Map<PartFile, ByteBuf> ahead = new ConcurrentHashMap<>();
+
+  private final AtomicLong roomAhead = new AtomicLong(Runtime.getRuntime().maxMemory() / 3);
+
+  /** The rows of an import from {@code first} up to {@code end}. */
+  private record PartFile(int load, long first, long end) {}
 
   private record Written(BulkImport.Attempt attempt, List<String> files) {}
 
@@ -49,7 +58,7 @@ public final class Workers {
   /** Runs the workers of a slice of an import's parts, each when the planner says so. */
   public void run(ImportModel load, Slice parts, Meeting meeting, RunClock clock)
       throws InterruptedException {
-    rehearse(load);
+    encodeAhead(load, parts, clock);
     clock.sleepUntil(RunClock.micros(load.spec().atS()));
     Parallel.forEach(
         IntStream.range(0, load.spec().workers())
@@ -66,13 +75,35 @@ public final class Workers {
         });
   }
 
-  /** Loads and compiles the encoder during the warm-up, and not beside the full load. */
-  private void rehearse(ImportModel load) throws InterruptedException {
-    Shape shape = load.table().shape();
-    long rows = Math.min(load.rows(), (long) (REHEARSAL_BYTES / shape.meanRowBytes()));
-    if (rows > 0) {
-      encode(load, shape.schema(), 0, rows).release();
+  /**
+   * Encodes files during the warm-up, as many as there is room for. Real workers have machines of
+   * their own. Here, their encoding and its garbage would take the nodes' cores at full load.
+   */
+  private void encodeAhead(ImportModel load, Slice parts, RunClock clock)
+      throws InterruptedException {
+    for (int part = parts.index(); part < load.spec().workers(); part += parts.count()) {
+      for (PartFile file : filesOf(load, part, load.spec().filesPerWorker())) {
+        if (clock.now() >= 0 || roomAhead.get() <= 0) {
+          return;
+        }
+        ByteBuf bytes = encode(load, load.table().shape().schema(), file);
+        roomAhead.addAndGet(-bytes.readableBytes());
+        ahead.put(file, Unpooled.directBuffer(bytes.readableBytes()).writeBytes(bytes));
+        bytes.release();
+      }
     }
+  }
+
+  private static List<PartFile> filesOf(ImportModel load, int part, int wanted) {
+    long first = load.firstRow(part);
+    long rows = load.firstRow(part + 1) - first;
+    int files = (int) Math.min(wanted, rows);
+    return IntStream.range(0, files)
+        .mapToObj(
+            i ->
+                new PartFile(
+                    load.index(), first + rows * i / files, first + rows * (i + 1) / files))
+        .toList();
   }
 
   private static Schema withoutStreamColumns(Schema schema) {
@@ -103,18 +134,14 @@ public final class Workers {
 
   private Written write(ImportModel load, Schema schema, BulkImport.Attempt attempt, int wanted)
       throws IOException, InterruptedException {
-
-    long first = load.firstRow(attempt.part());
-    long rows = load.firstRow(attempt.part() + 1) - first;
-    int files = (int) Math.min(wanted, rows);
     List<String> paths = new ArrayList<>();
-    for (int file = 0; file < files; file++) {
-      paths.add(attempt.location() + "/" + file + ".parquet");
+    for (PartFile file : filesOf(load, attempt.part(), wanted)) {
+      paths.add(attempt.location() + "/" + paths.size() + ".parquet");
       filesInMemory.acquire();
       try {
-        long from = first + rows * file / files;
-        partFiles.upload(
-            paths.getLast(), encode(load, schema, from, first + rows * (file + 1) / files));
+        ByteBuf ready =
+            schema.sameSchema(load.table().shape().schema()) ? ahead.remove(file) : null;
+        partFiles.upload(paths.getLast(), ready != null ? ready : encode(load, schema, file));
       } finally {
         filesInMemory.release();
       }
@@ -122,11 +149,11 @@ public final class Workers {
     return new Written(attempt, paths);
   }
 
-  private ByteBuf encode(ImportModel load, Schema schema, long first, long end)
+  private ByteBuf encode(ImportModel load, Schema schema, PartFile file)
       throws InterruptedException {
     encoding.acquire();
     try {
-      return PartFiles.encode(load, schema, first, end);
+      return PartFiles.encode(load, schema, file.first(), file.end());
     } finally {
       encoding.release();
     }

@@ -19,6 +19,7 @@ import java.util.function.Supplier;
  */
 public final class CpuMeter {
   private static final double TICKS_PER_S = 100;
+  private static final long LAST_LOOK_MICROS = 200_000;
 
   private final Supplier<List<Long>> pids;
   private final Map<Long, Duration> cpuOfProcess = new HashMap<>();
@@ -65,6 +66,9 @@ public final class CpuMeter {
     CpuMeter own = new CpuMeter(() -> List.of(ProcessHandle.current().pid()));
     clock.sleepUntil(0);
     Usage start = own.read();
+    // The generators' threads end with the load, and would be missing from the last reading.
+    clock.sleepUntil(end - LAST_LOOK_MICROS);
+    own.read();
     clock.sleepUntil(end);
     return own.read().coresSince(start, end / 1e6);
   }
