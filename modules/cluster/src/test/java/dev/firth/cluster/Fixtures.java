@@ -27,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
 
 /** Parts of a world for tests that need no catalog and no peers. */
 public final class Fixtures {
@@ -54,7 +56,6 @@ public final class Fixtures {
         bufferBytes);
   }
 
-  /** A table of two buckets, whose rows can be logged but not flushed. */
   /** An owner of buckets that is sent no writes to coordinate. */
   public static Ingest ingest(Context context) {
     var ids = new StoredWriteIds(context.loop(), context.storage(), context.self().id(), 1 << 20);
@@ -83,8 +84,11 @@ public final class Fixtures {
     }
   }
 
+  /** A table of two buckets. Rows of schema 0 can be logged, but not flushed. */
   public static KnownTable table(TableRef ref) {
-    StreamLayout layout = new StreamLayout(Map.of(), 0, PartitionSpec.unpartitioned(), 1, 2);
+    Schema schema = new Schema(1, Types.NestedField.required(1, "key", Types.LongType.get()));
+    StreamLayout layout =
+        new StreamLayout(Map.of(1, schema), 1, PartitionSpec.unpartitioned(), 1, 2);
     return new KnownTable(
         new StreamTable(ref, layout, "", List.of(0L, 0L)), () -> 0, new SchemaRoom(0), _ -> {});
   }

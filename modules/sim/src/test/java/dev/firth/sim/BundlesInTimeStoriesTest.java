@@ -90,6 +90,7 @@ final class BundlesInTimeStoriesTest {
     streams.forEach(
         stream -> stream.patient().tells(found -> streams.forEach(s -> s.describe(found))));
     story.writeFor(streams, 4_000);
+    WholeWrite.send(streams, "first");
     new Admin(story.rig.clients()).doubleBuckets(Story.TABLE);
     story.untilMarked("a table is doubled");
     story.writeFor(streams, 4_000);

@@ -14,6 +14,7 @@ import dev.firth.runtime.ManualLoop;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Home;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
@@ -251,7 +252,7 @@ class AdmissionTest {
   }
 
   private void submit(OwnedBucket to, Share share) {
-    to.accept(share, answer -> note(share.id(), answer));
+    to.accept(share, answer -> note(share.id().split("@", -1)[0], answer));
   }
 
   private void ask(OwnedBucket to, String sender, long waitedMs) {
@@ -268,8 +269,13 @@ class AdmissionTest {
   }
 
   private static Share share(OwnedBucket to, String id, String after, ByteBuffer rows) {
-    Place place = new Place(id.hashCode(), after, after == null ? 0 : after.hashCode());
-    return new Share(to.table().known().ref(), to.number(), id, place, 0, 1, rows);
+    String home = Home.suffix(to.number());
+    Place place =
+        new Place(
+            id.hashCode(),
+            after == null ? null : after + home,
+            after == null ? 0 : after.hashCode());
+    return new Share(to.table().known().ref(), to.number(), id + home, place, 0, 1, rows);
   }
 
   private OwnedBucket adopt(int table, int number) {
