@@ -263,6 +263,10 @@ public final class Router {
         .forEach(Route::lookAgain);
   }
 
+  boolean answersByLetter(Member owner) {
+    return detours.answersByLetter(owner);
+  }
+
   void doubt(Member owner) {
     detours.failed(owner);
   }
