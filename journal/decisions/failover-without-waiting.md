@@ -68,9 +68,11 @@ Real processes, two nodes and the store on four cores of a busy machine, one sma
 |---|---|---|
 | 1,500 | 9.1 s | 7.3 s |
 | 2,400 | 11.1 s | 8.5 s |
+| 3,000, with the lookup below | **24.5 s** | **11.3 s** |
 
 In the second, handing on 4,564 buckets took 4.8 s, so a takeover still grows with the tables. The heir begins all of them at once, and that burst also had 24 tables taken for unwritable for a while.
 A ninth of the protocol thread's samples went to finding a manifest's table by going through all tables, which is now a lookup.
+The third run misses both limits. Its writes had also waited 24 s before the kill, on a machine with a load average of 100, so it does not tell how much is the takeover's.
 
 ## Not built
 
