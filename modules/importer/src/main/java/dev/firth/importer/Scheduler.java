@@ -22,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /**
@@ -38,9 +39,16 @@ final class Scheduler {
     void attempt(int part, LongConsumer bytesDone) throws IOException;
   }
 
-  /** {@code patience} is how long an attempt may take before it can count as straggling. */
+  /**
+   * {@code patience} is how long an attempt may take before it can count as straggling. A part that
+   * is {@code beingChecked} by a node never does, since writing it again would not help.
+   */
   record Settings(
-      int atOnce, Duration patience, Consumer<Progress> progress, Consumer<String> notes) {}
+      int atOnce,
+      Duration patience,
+      IntPredicate beingChecked,
+      Consumer<Progress> progress,
+      Consumer<String> notes) {}
 
   private record Running(int part, long startNanos, AtomicLong bytesDone) {}
 
@@ -142,6 +150,7 @@ final class Scheduler {
     return running.values().stream()
         .filter(attempt -> System.nanoTime() - attempt.startNanos() > limitNanos)
         .map(Running::part)
+        .filter(part -> !settings.beingChecked().test(part))
         .filter(part -> attemptsAt(part) == 1 && started.getOrDefault(part, 0) < TRIES)
         .limit(Math.max(0, settings.atOnce() + 1 - running.size()))
         .toList();

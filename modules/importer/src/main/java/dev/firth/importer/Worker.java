@@ -5,6 +5,7 @@ import dev.firth.client.BulkImport;
 import dev.firth.client.BulkImport.Attempt;
 import dev.firth.client.FirthClient;
 import dev.firth.client.ImportStatus;
+import dev.firth.client.PartReport;
 import dev.firth.importer.input.BadRows;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.ObjectStores;
@@ -19,6 +20,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
@@ -39,6 +42,7 @@ public final class Worker {
   private final BulkImport bulk;
   private final ObjectStores stores;
   private final Consumer<String> notes;
+  private final Set<Integer> beingChecked = ConcurrentHashMap.newKeySet();
   private final MemoryBudget memory;
   private final MemoryBudget forPages;
   private final MemoryBudget forOpenFiles;
@@ -73,7 +77,11 @@ public final class Worker {
     try (Heartbeat heartbeat = new Heartbeat(bulk)) {
       new Scheduler(
               new Scheduler.Settings(
-                  partsAtOnce, STRAGGLER_PATIENCE, progress.andThen(heartbeat::update), notes),
+                  partsAtOnce,
+                  STRAGGLER_PATIENCE,
+                  beingChecked::contains,
+                  progress.andThen(heartbeat::update),
+                  notes),
               parts,
               options.bytes() * parts.size() / status.parts(),
               (part, bytesDone) -> {
@@ -150,12 +158,28 @@ public final class Worker {
       if (!aside.isEmpty()) {
         bulk.setAside(attempt, aside);
       }
-      bulk.report(attempt, HandIns.reportOf(files, spec).withBadRows(aside.size()));
+      report(attempt, HandIns.reportOf(files, spec).withBadRows(aside.size()));
     } catch (FirthException e) {
       // Others may have finished the whole import meanwhile, and its inputs may be gone.
       if (e.code() != ErrorCode.CONFLICT || bulk.status().state() != ImportStatus.State.COMMITTED) {
         throw e;
       }
+    }
+  }
+
+  private void report(Attempt attempt, PartReport report) {
+    try {
+      bulk.report(
+          attempt,
+          report,
+          now -> {
+            beingChecked.add(attempt.part());
+            notes.accept(
+                "Part %d is written. Of its %d files, %d are checked and %d copied"
+                    .formatted(attempt.part(), now.files(), now.checked(), now.copied()));
+          });
+    } finally {
+      beingChecked.remove(attempt.part());
     }
   }
 

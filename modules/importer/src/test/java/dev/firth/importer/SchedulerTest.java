@@ -10,12 +10,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class SchedulerTest {
   private final AtomicIntegerArray attempts = new AtomicIntegerArray(3);
+  private IntPredicate beingChecked = _ -> false;
 
   @Test
   void aFailedPartIsTriedAgainAndAStragglerIsOvertaken() throws IOException {
@@ -34,6 +37,19 @@ class SchedulerTest {
 
     assertThat(attempts.get(1)).isGreaterThan(1);
     assertThat(attempts.get(2)).isGreaterThan(1);
+  }
+
+  @Test
+  void aPartThatANodeIsCheckingIsNotWrittenAgain() throws IOException {
+    beingChecked = part -> part == 2;
+    run(
+        Duration.ZERO,
+        (part, _) -> {
+          attempts.incrementAndGet(part);
+          LockSupport.parkNanos(part == 2 ? 1_500_000_000 : 0);
+        });
+
+    assertThat(attempts.get(2)).isEqualTo(1);
   }
 
   @Test
@@ -72,8 +88,12 @@ class SchedulerTest {
     };
   }
 
-  private static void run(Duration patience, Scheduler.Work work) throws IOException {
-    new Scheduler(new Scheduler.Settings(2, patience, _ -> {}, _ -> {}), List.of(0, 1, 2), 0, work)
+  private void run(Duration patience, Scheduler.Work work) throws IOException {
+    new Scheduler(
+            new Scheduler.Settings(2, patience, beingChecked, _ -> {}, _ -> {}),
+            List.of(0, 1, 2),
+            0,
+            work)
         .run();
   }
 }
