@@ -1,0 +1,43 @@
+# Getting round a slow key: measured, and not built
+
+**Problem.** When one store process of eight answers in 2 s, 41 MB/s falls to 11, with a median acknowledgement of 20 s. The scenario `slow-keys` shows the same: an eighth of all keys get 1.4 to 2.4 s more, for a minute.
+
+Nothing in the store's client can help, since a hedge goes to the same key. The writer must choose another.
+
+## What each remedy would give
+
+We changed the simulated fault to act as if a put had a second key, and left the protocol alone. So these figures have none of the remedies' own costs. Each is one seed.
+
+| Remedy | MB/s | Median ack | p99 | Longest | Slowest row |
+|---|---|---|---|---|---|
+| None | 8 | 15.3 s | 60 s | 68 s | 10.4 s |
+| Second keys, new names and the window together | 39 | 0.48 s | 19 s | 36 s | 7.6 s |
+| *The rows below all keep the nodes' own records off the slow keys* | | | | | |
+| Only that | 10 | 16.2 s | 50 s | 56 s | 12.1 s |
+| The window closes by the open segment's wait, and not by the oldest put's age | 40 | 2.16 s | 4.6 s | 6.3 s | 10.0 s |
+| A slot's put is hedged after 450 ms to a second key, which is slow too one time in eight | 40 | 0.78 s | 3.5 s | 7.4 s | 12.6 s |
+| The same, with the second key always on another process | 41 | 0.42 s | 2.1 s | 4.3 s | 9.3 s |
+| The same, with both keys put at once | 41 | 0.20 s | 7.1 s | 10.8 s | 10.1 s |
+| Second keys apart after 450 ms, files hedged under new names, and the window | 41 | 0.40 s | 0.70 s | 2.6 s | 7.1 s |
+
+The second row is the last one without the rule for records, and with 64 segments in flight. Beside the window, that number gained nothing.
+
+## What follows, in order
+
+1. **The window** restores the throughput by itself. It is one line in `LogWriter.delayMs`, and we did not try it against a full link, which is what that delay guards against.
+2. **A node whose own record is on a slow key** took no writes for the whole minute, and kept its buckets. That was a surprise, and is the whole of the p99 above. It should give way once its heartbeats are late while witnesses' are not. A new incarnation has a new key.
+3. **Files under new names.** Data files, manifests and packs are named by nonces, so a hedge can take a new name, and the loser is garbage as any failed put's is. This is what brings rows under 10 s.
+4. **Two keys for each slot,** for the median.
+
+## Two keys for each slot
+
+A slot has the keys `<slot>` and `<slot>.b`. The writer puts the first, and the same bytes under the second once that is overdue.
+
+- A slot is durable when either key has the segment. The writer stops at the first seal that it meets, under either key.
+- A slot is the log's end only when **both** keys hold a seal. A sealer puts both. If either has a segment, the slot is data, and the sealer goes on to the next.
+- So a seal beside a segment means nothing to readers, and the writer's late win of one key is always counted. No acknowledged segment lies beyond a slot with two seals, since the writer could have made neither key durable.
+- A slot is proved empty, for a committer that reads a live log, only by reading both keys.
+- Trimming deletes both keys, and the rule that the lowest seal is never deleted covers both.
+
+The price is that a seal waits for the slower of two keys, so a dead store process blocks twice as many takeovers. On the stand-in, the suffix can be chosen so that the keys lie on different processes. On S3, keys that differ only at their end share a partition, so the second needs another prefix.
+Heads and marks have one key by nature. A table whose head is on the slow process commits slowly whatever is done.
