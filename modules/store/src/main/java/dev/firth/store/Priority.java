@@ -2,7 +2,10 @@ package dev.firth.store;
 
 /** The order in which a node's requests go to a store that throttles. See {@link RequestBudget}. */
 public enum Priority {
-  /** Heartbeats and logs. Their rate has a small bound, and they never wait. */
+  /**
+   * Heartbeats and logs. Their rate has a small bound, and they never wait. Nor do reads of
+   * records.
+   */
   LOG,
   /** Commits, takeovers and all other records of the protocol. */
   COMMIT,

@@ -464,14 +464,17 @@ public final class Storage {
 
   private <T> Attempts<T> attempts(
       Verb verb, String key, long bytes, Hedges hedges, Supplier<CompletableFuture<T>> request) {
-    Priority rank = priority(key);
+    boolean read = verb == Verb.READ || verb == Verb.LIST;
+    // Polls and loads read records too. In one queue with them, a commit's reads would take
+    // seconds.
+    Priority rank = read && priority(key) == Priority.COMMIT ? Priority.LOG : priority(key);
     return new Attempts<>(
         loop,
         verb.name().toLowerCase(Locale.ROOT) + " " + key,
         bytes,
         hedges,
         losses,
-        verb == Verb.READ || verb == Verb.LIST ? reads : writes,
+        read ? reads : writes,
         verb == Verb.DELETE && !rank.isBackground() ? Priority.UPKEEP : rank,
         request);
   }
