@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +56,7 @@ final class ReportJob {
     return progress;
   }
 
-  /** It is cancelled if the job is left to another node. */
+  /** It fails if the job is left to another node. */
   CompletableFuture<Optional<PartRecord>> result() {
     return result;
   }
@@ -98,8 +99,7 @@ final class ReportJob {
   private CompletableFuture<Void> watch(Claim.Seen seen) {
     if (!Objects.equals(seen.etag(), watchedEtag)) {
       if (watchedEtag != null && !awaited() && claim.isOfThisJob(seen)) {
-        result.cancel(false);
-        return Futures.done();
+        throw leftToAnother();
       }
       watchedEtag = seen.etag();
       watchedSinceMs = loop.nowMs();
@@ -119,8 +119,7 @@ final class ReportJob {
         && !seen.body().held()
         && claim.isOfThisJob(seen)
         && (watchedEtag != null || refusal != null)) {
-      result.cancel(false);
-      return Futures.done();
+      throw leftToAnother();
     }
     if (refusal == null) {
       work.requireRoom();
@@ -156,6 +155,11 @@ final class ReportJob {
             ? Claim.Refusal.of(e)
             : null;
     return claim.release(unheard).thenCompose(_ -> failedFuture(error));
+  }
+
+  /** Only a caller that has hung up can get this. */
+  private static FirthException leftToAnother() {
+    return new FirthException(ErrorCode.UNAVAILABLE, "Another node has this report. Report again");
   }
 
   private CompletableFuture<Void> end(Optional<PartRecord> outcome) {
