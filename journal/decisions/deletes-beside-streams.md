@@ -48,6 +48,7 @@ The Java library is left out, as it rebases by itself with validations that the 
 PyIceberg sends no scan reports, and its loads are mostly readers', so they hold nothing. If compaction has taken a file, the commit is refused and sets the hold. In the review's script the first try was refused after 20 s, and the second succeeded.
 
 The audit took a commit's version to be the number that the engine had planned. It now takes the number of the engine's snapshot in the answer, and checks the same things against that.
+In a run of two minutes with kills, pauses and store errors, 5 of 12 committed deletes were made on a later version, and no check failed.
 
 ## What went wrong
 

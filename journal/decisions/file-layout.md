@@ -21,7 +21,7 @@ A write mostly has one key, so what is sorted is runs of rows. Keys are copied t
 
 MB of values for each second of the encoder's CPU: the median of 11 passes, with the range. Rows are those of `fleet`, made by `RowCosts`.
 
-| Rows | Flush | 0.3.0 | First try: 32 groups at 8 MB | Now: 16 groups, or 64 from 16 MiB |
+| Rows | Flush | 0.3.0 | First try: 32 groups at 8 MB | Second: 16 groups, or 64 from 16 MiB |
 |---|---|---|---|---|
 | Frames | 150 kB | 1,348 (1,211-1,768) | | 1,406 (1,185-1,619) |
 | Frames | 2 MB | 2,843 (1,961-3,974) | | 1,588 (1,089-1,948) |
@@ -33,11 +33,25 @@ MB of values for each second of the encoder's CPU: the median of 11 passes, with
 | Events | 8 MB | 280 (231-322) | 18% slower | 241 (204-274) |
 | Events | 32 MB | 238 (217-265) | 22% slower | 198 (174-214) |
 
-That is 0.16 ms more for each MB of frames in large flushes, and 0.6 to 0.85 ms for events. For `fleet` it comes to about 0.35 cores. A whole node was not measured before and after. Files grew by at most 2%.
+That is 0.16 ms more for each MB of frames in large flushes, and 0.6 to 0.85 ms for events. For `fleet` I reckoned that at 0.35 cores, which was wrong: see below. Files grew by at most 2%.
 Why both versions are slower on 32 MB of frames was not looked into.
 
 In a profile of the first try, finding the runs took about 6% of a flush, and fetching rows into the cache, now done twice, 8%. The rest of the cost is each chunk's own dictionary, compressor call and footer entry.
 Three things changed between the two columns, and were not timed apart: fewer groups in flushes that will be merged anyway, groups of even size (150 kB had become one full group and a sliver), and walking a row's bitmap by its set bits.
+
+**On whole nodes the second version cost three times my estimate.** In three runs of `fleet` in turn with 0.3.0, on a machine of their own, the threads that encode went from 2.6-2.9 cores to 3.6-3.9, and background work from 0.1 to 0.8-1.0.
+The nodes took 12.3, 13.9 and 14.1 cores against 12.2 to 12.9, and the first of those runs collapsed and broke promises. Other changes were in that build too, and it was not bisected.
+
+So a third version has groups of at least 256 KiB, does not compress the small columns of a group that is nearly all long values, and tries a dictionary that did not pay only in every eighth group. These are medians of 7 passes:
+
+| Rows | Flush | 0.3.0 | Second | Third, as it is now | Third, without the first fetch into the cache |
+|---|---|---|---|---|---|
+| Frames | 2 MB | 1,477 | 959 | 1,401 | 1,409 |
+| Frames | 8 MB | 2,309 | 1,756 | 1,965 | 1,826 |
+| Events | 4 MB | 257 | 219 | 230 | 213 |
+
+Files of frames grew by 0.5%. The fetch stayed. A flush is still 5 to 15% slower than in 0.3.0, and `fleet` has not been run with this version.
+What is left is mostly the pass that finds each row's key. It could go if a log's entry said that its rows have one key, which the check at the door already sees.
 
 Flushes have no page index. Their chunks are mostly one page, so it would repeat the footer. Merged files of 32 MiB or more have one. None of the three engines was seen to gain from it, and only a test checks it, against the pages.
 
@@ -64,7 +78,7 @@ And the search for a repeat without a digest passed over files above 32 MiB; it 
 
 ## What engines read
 
-`python -m measure.one_key`, on one node with a store of 50 to 200 ms. One run each. The share is of the table's bytes, for one robot of 1,000, metadata included.
+`python -m measure.one_key`, on one node with a store of 50 to 200 ms. One run each, with the second version of the encoder. The third differs in flushes under 4 MB, which get half as many groups. The share is of the table's bytes, for one robot of 1,000, metadata included.
 
 | Table | State | Files | PyIceberg | Polars | Spark | Requests |
 |---|---|---|---|---|---|---|

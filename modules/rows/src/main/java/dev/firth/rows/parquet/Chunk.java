@@ -20,6 +20,8 @@ final class Chunk {
 
   private static final int PAGES_PER_TRIAL = 64;
 
+  private static final int GROUPS_PER_DICTIONARY_TRIAL = 7;
+
   /**
    * A finished chunk.
    *
@@ -60,6 +62,10 @@ final class Chunk {
   private int pagesUntilTrial = Integer.MAX_VALUE;
   private boolean nearby;
   private boolean sortKey;
+  private boolean uncompressed;
+
+  /** How many of the next groups' chunks skip the dictionary, as an earlier one's did not pay. */
+  private int groupsUntilDictionary;
 
   /** With {@code boundsPages}, each page's bounds are kept for a column index. */
   Chunk(Leaf leaf, Workspace workspace, boolean boundsPages) {
@@ -77,6 +83,10 @@ final class Chunk {
     next.bytesUntilSample = bytesUntilSample;
     next.shrinking = shrinking;
     next.sortKey = sortKey;
+    boolean didNotPay = dictionary != null && dictionary.size() == 0;
+    next.groupsUntilDictionary =
+        didNotPay ? GROUPS_PER_DICTIONARY_TRIAL : Math.max(0, groupsUntilDictionary - 1);
+    next.plain |= next.groupsUntilDictionary > 0;
     return next;
   }
 
@@ -87,6 +97,12 @@ final class Chunk {
    */
   void markSortKey() {
     sortKey = true;
+  }
+
+  /** Stores the remaining short values as they are. */
+  void leaveUncompressed() {
+    plain = true;
+    uncompressed = true;
   }
 
   /** Lets a long chunk be a little larger, if that makes compressing it faster. */
@@ -234,13 +250,14 @@ final class Chunk {
     if (!column.tails.isEmpty()) {
       return longValues(column.tails, count, page.toArray(), valuesAt);
     }
-    return leaf.width() > 0 && leaf.width() <= 16
+    return uncompressed || (leaf.width() > 0 && leaf.width() <= 16)
         ? numbers(Role.VALUES, count, page)
         : new Page(Role.VALUES, count, page.size(), compress(page));
   }
 
   private Page numbers(Role role, int count, Bytes raw) {
-    Parts body = workspace.looksRandom(raw) ? Parts.of(raw.toArray()) : compress(raw);
+    Parts body =
+        uncompressed || workspace.looksRandom(raw) ? Parts.of(raw.toArray()) : compress(raw);
     return new Page(role, count, raw.size(), body);
   }
 

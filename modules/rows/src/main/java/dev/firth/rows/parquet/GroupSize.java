@@ -18,15 +18,15 @@ public record GroupSize(long bytes) {
 
   /** A flush is on the write path, so one that will soon be merged gets fewer groups. */
   public static GroupSize ofFlush(long fileBytes, int columns) {
-    return of(fileBytes, fileBytes < LASTING_FLUSH_BYTES ? 16 : 64, columns);
+    return of(fileBytes, fileBytes < LASTING_FLUSH_BYTES ? 16 : 64, 2 * LEAST_BYTES, columns);
   }
 
   static GroupSize ofMerge(long fileBytes, int columns) {
-    return of(fileBytes, Math.max(64, fileBytes / MOST_BYTES), columns);
+    return of(fileBytes, Math.max(64, fileBytes / MOST_BYTES), LEAST_BYTES, columns);
   }
 
-  private static GroupSize of(long fileBytes, long mostGroups, int columns) {
-    long least = Math.max(LEAST_BYTES, columns * LEAST_BYTES_PER_COLUMN);
+  private static GroupSize of(long fileBytes, long mostGroups, long leastBytes, int columns) {
+    long least = Math.max(leastBytes, columns * LEAST_BYTES_PER_COLUMN);
     return new GroupSize(1 + fileBytes / Math.clamp(fileBytes / least, 1, mostGroups));
   }
 

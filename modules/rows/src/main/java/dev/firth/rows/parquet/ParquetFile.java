@@ -4,6 +4,7 @@ import dev.firth.rows.format.ColumnBatch;
 import dev.firth.rows.format.Field;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ public final class ParquetFile implements AutoCloseable {
   private final Parts bytes = Parts.of(Footer.magic());
   private int rows;
   private int groupFirstRow;
+  private boolean sorted;
   private long sinceStride;
 
   /** The rows' buffers must not change until the file has been copied. */
@@ -124,12 +126,16 @@ public final class ParquetFile implements AutoCloseable {
   /** Says that the rows will come in order of the column with this place among the leaves. */
   public void sortedBy(int column) {
     chunks[column].markSortKey();
+    sorted = true;
   }
 
   /** Ends the row group, if it has a row. */
   public void endGroup() {
     if (rows == groupFirstRow) {
       return;
+    }
+    if (sorted && isMostlyLongValues()) {
+      Arrays.stream(chunks).forEach(Chunk::leaveUncompressed);
     }
     cutPages(true);
     List<Chunk.Written> written = new ArrayList<>(chunks.length);
@@ -150,6 +156,20 @@ public final class ParquetFile implements AutoCloseable {
   @Override
   public void close() {
     workspace.close();
+  }
+
+  /**
+   * In a group of a few dozen frames, the other columns have a few hundred bytes each. Compressing
+   * those would save under a hundredth of the file, and take a third of the encoder's time.
+   */
+  private boolean isMostlyLongValues() {
+    long longBytes = 0;
+    long otherBytes = 0;
+    for (Column column : columns) {
+      longBytes += column.tails.isEmpty() ? 0 : column.plainBytes();
+      otherBytes += column.tails.isEmpty() ? column.plainBytes() : 0;
+    }
+    return longBytes > Math.max(64 << 10, 64 * otherBytes);
   }
 
   private Shredder shredderOf(Field source) {
