@@ -41,6 +41,9 @@ One run each, on four cores of a machine that other work kept full.
 The last three ran three nodes on the stand-in, with S3's rates and copy speed, and made one copy of each file. Two of them miss our goal of 0.6 s for the stream.
 In the last, the Python generator took 596 s to write the files, so the store's rate was not the limit. A million files were not tried.
 
+We ran the 25 TB without handing in a second time, at low priority on an overloaded machine, to catch stack traces that the first run had logged. It had not ended when we stopped it after 520 s.
+The traces came from callers that had hung up while another node had their report, which is no longer logged as an error.
+
 The changes were measured only together.
 
 ## Left
