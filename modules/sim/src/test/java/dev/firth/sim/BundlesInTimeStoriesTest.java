@@ -9,11 +9,13 @@ import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes of several keys keep their times through cuts, repeats and wrong clocks. */
 final class BundlesInTimeStoriesTest {
@@ -42,6 +44,14 @@ final class BundlesInTimeStoriesTest {
   @Test
   void soAreWritesThatKeepComingFromManySenders() {
     LongStream.range(0, 12).parallel().forEach(BundlesInTimeStoriesTest::postWhileAllAreCutApart);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A bundle takes three exchanges of letters, and two more if an owner is full",
+      withExceptions = Violation.class)
+  void soAreTheyForEverySeed() {
+    LongStream.range(12, 200).parallel().forEach(BundlesInTimeStoriesTest::postWhileAllAreCutApart);
   }
 
   private static void postWhileAllAreCutApart(long seed) {
