@@ -46,10 +46,14 @@ final class LateAnswers {
         || !kept.sent.equals(new Sent(retry, buckets))) {
       return null;
     }
-    return kept.stub == retry.place().stub()
-        ? kept.acks
-        : kept.acks.stream()
-            .map(a -> new Answer.Ack(a.bucket(), a.epoch(), a.offset(), a.rows(), true, a.owner()))
-            .toList();
+    if (kept.stub == retry.place().stub()) {
+      return kept.acks;
+    } else if (kept.acks.stream().anyMatch(ack -> ack.owner().equals(Answer.Ack.FORMER_OWNER))) {
+      // A duplicate's answer names today's owners.
+      return null;
+    }
+    return kept.acks.stream()
+        .map(a -> new Answer.Ack(a.bucket(), a.epoch(), a.offset(), a.rows(), true, a.owner()))
+        .toList();
   }
 }

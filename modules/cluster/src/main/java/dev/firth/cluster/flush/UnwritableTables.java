@@ -37,8 +37,8 @@ public final class UnwritableTables {
   private static final Logger LOG = LoggerFactory.getLogger(UnwritableTables.class);
   private static final String TRIAL = "trial-put";
 
-  /** A table has a prefix in each of these, which is named by its UUID. */
-  private static final List<String> AREAS = List.of("tables/");
+  /** A table has a prefix in this, which is named by its UUID. */
+  private static final String AREA = "tables/";
 
   /** A put that is merely unlucky has been repeated or hedged by then. */
   private static final long OVERDUE_MS = 2 * Timing.ROUND_MS;
@@ -100,17 +100,14 @@ public final class UnwritableTables {
             .formatted(table, refused(table).orElse(Keys.table(table.uuid()))));
   }
 
-  /** One of the table's prefixes under which the store takes nothing. */
+  /** The table's prefix, if the store takes nothing under it. */
   private Optional<String> refused(TableRef table) {
-    Optional<String> found = Optional.empty();
-    for (String area : AREAS) {
-      String prefix = area + table.uuid() + "/";
-      if (unwritable.get(prefix) instanceof Unwritable it) {
-        it.askedMs = context.loop().nowMs();
-        found = Optional.of(prefix);
-      }
+    String prefix = AREA + table.uuid() + "/";
+    if (unwritable.get(prefix) instanceof Unwritable it) {
+      it.askedMs = context.loop().nowMs();
+      return Optional.of(prefix);
     }
-    return found;
+    return Optional.empty();
   }
 
   /** Looks into a table's folder. Answers whether another node can write there and this cannot. */
@@ -130,11 +127,9 @@ public final class UnwritableTables {
 
   /** Looks into the puts that are overdue. */
   void review() {
-    for (String area : AREAS) {
-      for (String key : puts.overdueFor(OVERDUE_MS, area)) {
-        if (inquiries.size() < MOST_INQUIRIES) {
-          var _ = othersDoBetter(key.substring(0, key.lastIndexOf('/') + 1));
-        }
+    for (String key : puts.overdueFor(OVERDUE_MS, AREA)) {
+      if (inquiries.size() < MOST_INQUIRIES) {
+        var _ = othersDoBetter(key.substring(0, key.lastIndexOf('/') + 1));
       }
     }
   }
@@ -244,7 +239,7 @@ public final class UnwritableTables {
   }
 
   private static String prefixOf(String folder) {
-    String area = AREAS.stream().filter(folder::startsWith).findFirst().orElseThrow();
-    return folder.substring(0, folder.indexOf('/', area.length()) + 1);
+
+    return folder.substring(0, folder.indexOf('/', AREA.length()) + 1);
   }
 }

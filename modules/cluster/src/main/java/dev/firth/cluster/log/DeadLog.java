@@ -251,6 +251,13 @@ public final class DeadLog {
         : OptionalLong.empty();
   }
 
+  /** Whether the slot holds no segment now. It may have been deleted, or hold the seal. */
+  public CompletableFuture<Boolean> lacksSegment(long slot) {
+    return storage
+        .getRange(Segment.key(incarnation, slot), 0, Segment.HEADER_BYTES + 1)
+        .thenApply(found -> found.isEmpty() || found.get().bytes().length == Segment.HEADER_BYTES);
+  }
+
   /** The segments of all logs, without the seals. */
   public static CompletableFuture<List<Listed>> segments(Storage storage) {
     return storage

@@ -98,11 +98,30 @@ final class Outcomes {
   /**
    * Of all that an unsealed log had acknowledged of one table by a time, what counts. It stops at
    * the first part that is undecided or may be later, and speaks for no time after that part's.
+   *
+   * @param stillEnds tells whether the log has not grown. If it has, it may have gained an abort
+   *     that its coordinator has forgotten since, and so the coordinator's record proves nothing.
    */
-  CompletableFuture<SoFar> countedBy(List<Part> logged, long wallMs) {
+  CompletableFuture<SoFar> countedBy(
+      List<Part> logged, long wallMs, Supplier<CompletableFuture<Boolean>> stillEnds) {
     List<Part> parts = withoutNotedAborts(logged);
     long openSlot = firstOpenSlot(logged);
+    int shown =
+        (int)
+            parts.stream()
+                .takeWhile(
+                    part ->
+                        part.slot() < openSlot
+                            || (part.tentative() == null && part.round() == null))
+                .count();
     return Futures.map(parts, part -> outcomeNow(part, openSlot))
+        .thenCompose(
+            outcomes ->
+                shown == parts.size()
+                    ? completedFuture(outcomes)
+                    : stillEnds
+                        .get()
+                        .thenApply(ends -> ends ? outcomes : outcomes.subList(0, shown)))
         .thenApply(
             outcomes -> {
               List<Boolean> commits =

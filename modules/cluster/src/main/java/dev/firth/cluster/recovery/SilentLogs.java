@@ -48,6 +48,7 @@ public final class SilentLogs {
       DeadLog log,
       long wallMs,
       long replayStart,
+      long end,
       Holdings holdings,
       List<Part> parts,
       CompletableFuture<Void> untrimmed) {}
@@ -139,14 +140,22 @@ public final class SilentLogs {
                       (parts, holdings) -> {
                         long end = log.peekedEnd(start).orElse(-1);
                         require(end >= progress.position(), "the log's end was not found");
-                        CompletableFuture<Void> untrimmed =
-                            progress(owner)
-                                .thenAccept(
-                                    now ->
-                                        require(now.replayStart() <= end, "the log was trimmed"));
-                        return new Peek(log, wallMs, start, holdings, parts, untrimmed);
+                        return new Peek(
+                            log, wallMs, start, end, holdings, parts, untrimmed(owner, end));
                       });
             });
+  }
+
+  private CompletableFuture<Void> untrimmed(String owner, long end) {
+    return progress(owner)
+        .thenAccept(now -> require(now.replayStart() <= end, "the log was trimmed"));
+  }
+
+  private CompletableFuture<Boolean> stillEnds(Peek peek) {
+    return peek.log()
+        .lacksSegment(peek.end())
+        .thenCompose(
+            lacks -> untrimmed(peek.log().incarnation(), peek.end()).thenApply(_ -> lacks));
   }
 
   private CompletableFuture<Progress> progress(String owner) {
@@ -179,7 +188,7 @@ public final class SilentLogs {
                 require(!part.isUnreadable(), "a segment is damaged");
               }
               return new Outcomes(context, peek.log().incarnation())
-                  .countedBy(parts, peek.wallMs());
+                  .countedBy(parts, peek.wallMs(), () -> stillEnds(peek));
             });
   }
 
