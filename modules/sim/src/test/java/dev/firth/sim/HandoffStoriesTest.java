@@ -299,7 +299,8 @@ class HandoffStoriesTest {
     ByteBuffer in = ByteBuffer.wrap(segment);
     int indexBytes = in.getInt(16);
     int nameAt = Segment.HEADER_BYTES + 2 * Long.BYTES;
-    int rowBytes = in.getInt(nameAt + Short.BYTES + in.getShort(nameAt) + 3 * Long.BYTES);
+    int noteAt = nameAt + Short.BYTES + in.getShort(nameAt);
+    int rowBytes = in.getInt(noteAt + Integer.BYTES + in.getInt(noteAt) + Long.BYTES);
     assertThat(rowBytes).isPositive();
     return Segment.HEADER_BYTES + indexBytes + rowBytes;
   }

@@ -167,7 +167,14 @@ final class RevisionStoriesTest {
   /** What the bucket's owner itself says, at once, to a share for the table's first revision. */
   private static @Nullable ErrorCode tryOldRevision(Story story, int bucket) {
     Share share =
-        new Share(story.table.ref(), bucket, "late", Place.ALONE, 0, 1, ByteBuffer.allocate(21))
+        new Share(
+                story.table.ref(),
+                bucket,
+                Stream.atHome("late", bucket),
+                Place.ALONE,
+                0,
+                1,
+                ByteBuffer.allocate(21))
             .on(new Basis(1, 0, Basis.Claim.NEW));
     Host owner = story.owner(bucket);
     Answer answer =

@@ -100,7 +100,7 @@ class AdmissionTest {
     setRoom(0);
     for (OwnedBucket to : List.of(bucket, sibling, other)) {
       IntStream.range(0, to == bucket ? 300 : 60)
-          .forEach(n -> submit(to, share(to, "w:" + n, null, rows)));
+          .forEach(n -> submit(to, share(to, "w" + n, null, rows)));
     }
 
     setRoom(80 * 100_000);
@@ -124,7 +124,7 @@ class AdmissionTest {
     submit(bucket, share(bucket, "asked", null, ByteBuffer.allocate(2 * MB)).asGranted());
     submit(bucket, share(bucket, "false claim", null, SMALL).asGranted());
 
-    assertThat(bucket.knows("asked")).isCompletedWithValue(true);
+    assertThat(bucket.knows("asked" + Home.suffix(0))).isCompletedWithValue(true);
     assertThat(bucket.nextOffset()).isOne();
   }
 

@@ -212,7 +212,10 @@ public final class Stream {
   }
 
   private Message messageOf(Write write) {
-    return all.stream().filter(each -> each.shares().contains(write)).findFirst().orElseThrow();
+    return all.stream()
+        .filter(each -> each.shares().contains(write))
+        .findFirst()
+        .orElseGet(() -> new Message(List.of(this), List.of(write), schema()));
   }
 
   /** Some repeats go on being split under the old N. */

@@ -14,13 +14,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A Java client with a fast link sends writes of several keys and 90 kB, sixty a second. */
-final class SlowRoundsTest extends JavaClientStory {
+final class SlowBundlesTest extends JavaClientStory {
   private static final int LARGE_ROWS = 180;
   private static final long EVERY_MS = 17;
 
   private int sent;
 
-  /** Each round then goes through the store, and an acknowledgement takes seconds. */
+  /** Each bundle then goes through the store, and an acknowledgement takes seconds. */
   @ParameterizedTest
   @ValueSource(longs = {0, 5_000})
   void theyWaitLessThanAHandoffWhileNodesAreCutFromEachOther(long calmMs) {
