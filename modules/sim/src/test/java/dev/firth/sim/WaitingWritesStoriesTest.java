@@ -36,7 +36,7 @@ final class WaitingWritesStoriesTest {
 
     // It gives its buckets away, but stays to pass the answer on.
     story.faults.hold(Story.at(first, Step.RETIRE), Story.FOREVER);
-    first.drain();
+    story.faults.drain(first, 500);
 
     story.until(write.getFirst()::acknowledged);
     assertThat(story.owner(0)).isNotEqualTo(first);

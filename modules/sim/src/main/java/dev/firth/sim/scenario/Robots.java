@@ -11,6 +11,7 @@ import dev.firth.cluster.BucketMap;
 import dev.firth.sim.cost.Datacenter;
 import dev.firth.sim.world.World;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Home;
 import dev.firth.wire.RowWriter;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
@@ -116,7 +117,8 @@ final class Robots {
     int buckets = bucket.table.buckets();
     int rounds = Math.ceilDiv(robots.size() - bucket.number, buckets);
     Robot robot = robots.get(bucket.number + buckets * world.random().nextInt(rounds));
-    String id = "r" + robot.key() + ":" + robot.numbers().merge(bucket.table.name(), 1L, Long::sum);
+    long number = robot.numbers().merge(bucket.table.name(), 1L, Long::sum);
+    String id = "r" + robot.key() + Home.suffix(bucket.number) + ":" + number;
     Route route = requireNonNull(robot.process().routes().get(bucket));
     Payload payload = new Payload(route, buckets, 1, row(robot.key(), bytes));
     Write write = new Write(id, payload, new Ending(bucket, bytes));

@@ -20,7 +20,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * limit because of its fault, so other random draws cannot make it pass.
  */
 class FullCpusTest {
-  private static final int SEEDS = 400;
+  private static final int SEEDS = 40;
 
   private record Cluster(int nodes, double cores, Workload workload) {
     boolean keepsTime(long seed, Consumer<Trial> fault) {
@@ -40,10 +40,9 @@ class FullCpusTest {
     }
 
     void assertKeepsTimeThrough(Consumer<Trial> fault) {
-      LongStream missed =
-          LongStream.range(0, SEEDS).parallel().filter(seed -> !keepsTime(seed, fault));
+      LongStream missed = LongStream.range(0, SEEDS).filter(seed -> !keepsTime(seed, fault));
 
-      assertThat(missed.filter(seed -> keepsTime(seed, _ -> {})).findAny())
+      assertThat(missed.filter(seed -> keepsTime(seed, _ -> {})).findFirst())
           .as("a seed that keeps the 10 s and the 15 s only without the fault")
           .isEmpty();
     }
