@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * the {@link SchemaRoom} allows. All else stays, so a table without them still hears of revisions.
  */
 public final class KnownTable {
-  /** A table with fewer buckets is taken to be quiet, and starts on one node. */
-  public static final int SPREAD_FROM_BUCKETS = StreamTable.SPREAD_FROM_BUCKETS;
-
   /** Why a table without its schemas takes no writes. */
   public static final String NO_ROOM =
       "the columns of the tables that are being written fill the node's memory for schemas";

@@ -12,6 +12,7 @@ import java.util.List;
  * @param firstBuckets how many buckets it had before any doubling
  * @param doubling whether its buckets are being closed, to be doubled
  * @param inferredColumns whether an import chose its columns' types from a sample
+ * @param minOwners the fewest nodes that it is to be spread over, if there are so many
  */
 public record StreamTable(
     TableRef ref,
@@ -20,12 +21,13 @@ public record StreamTable(
     List<Long> committed,
     int firstBuckets,
     boolean doubling,
-    boolean inferredColumns) {
+    boolean inferredColumns,
+    int minOwners) {
   /** A table with fewer buckets is taken to be quiet, and starts on one node. */
   public static final int SPREAD_FROM_BUCKETS = 16;
 
   public StreamTable(TableRef ref, StreamLayout layout, String dataPrefix, List<Long> committed) {
-    this(ref, layout, dataPrefix, committed, layout.buckets(), false, false);
+    this(ref, layout, dataPrefix, committed, layout.buckets(), false, false, 1);
   }
 
   /** A head from before a doubling holds nothing of the buckets that it lacks. */
@@ -42,7 +44,12 @@ public record StreamTable(
 
   public StreamTable with(StreamLayout other) {
     return new StreamTable(
-        ref, other, dataPrefix, committed, firstBuckets, doubling, inferredColumns);
+        ref, other, dataPrefix, committed, firstBuckets, doubling, inferredColumns, minOwners);
+  }
+
+  /** Whether it starts on several nodes. */
+  public boolean spread() {
+    return layout.buckets() >= SPREAD_FROM_BUCKETS || Math.min(minOwners, layout.buckets()) > 1;
   }
 
   public boolean doubled() {

@@ -20,6 +20,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.SharedReads;
 import dev.firth.tables.BucketClosed;
 import dev.firth.tables.Owners;
+import dev.firth.tables.StreamTable;
 import dev.firth.tables.head.Evidence;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -142,7 +143,7 @@ public final class Directory {
 
   /** The table's other buckets, if it is of the kind that is placed and moved whole. */
   public IntStream companions(TableRef table, int bucket) {
-    return tables.cached(table) instanceof KnownTable known && !Placement.spreads(known.buckets())
+    return tables.cached(table) instanceof KnownTable known && !known.outline().spread()
         ? IntStream.range(0, known.buckets()).filter(other -> other != bucket)
         : IntStream.empty();
   }
@@ -151,13 +152,11 @@ public final class Directory {
    * Where a bucket should go, of the nodes that seem well. A node that has just lost it may have
    * rejoined already, with the same trouble, and is passed over.
    */
-  public Member place(Read read, int buckets) {
+  public Member place(Read read, StreamTable table) {
     Member last = read.record().owner();
     List<Member> healthy =
         health.healthy().stream().filter(m -> last == null || !m.url().equals(last.url())).toList();
-    return healthy.isEmpty()
-        ? context.self()
-        : Placement.choose(read.table(), buckets, read.bucket(), healthy);
+    return healthy.isEmpty() ? context.self() : Placement.choose(table, read.bucket(), healthy);
   }
 
   /**
@@ -310,7 +309,7 @@ public final class Directory {
     if (context.life().over() || !roster.contains(context.self())) {
       throw new FirthException(ErrorCode.UNAVAILABLE, "The node is rejoining");
     }
-    Member chosen = place(read, table.buckets());
+    Member chosen = place(read, table.outline());
     return records
         .handOver(read, chosen, read.record().ids(), read.record().tails())
         .thenCompose(
@@ -334,7 +333,7 @@ public final class Directory {
   private CompletableFuture<Void> passOnIfDraining(KnownTable table, Read read) {
     return ingest.draining()
             && !ingest.adopted(read.table(), read.bucket(), read.record().epoch())
-            && !context.isSelf(place(read, table.buckets()))
+            && !context.isSelf(place(read, table.outline()))
         ? handOver(table, read).thenAccept(_ -> {})
         : Futures.done();
   }

@@ -74,6 +74,17 @@ public final class Offers {
     return offer(node.member(), buckets, node.load() + slack);
   }
 
+  /** Reserves room on a node however full it is, if it is well and forwarded writes reach it. */
+  CompletableFuture<Boolean> insist(Member member, List<BucketLoad> buckets) {
+    return Futures.both(
+        health.survey(List.of(member)),
+        context.peers().canForward(member.url()),
+        (well, reached) ->
+            well.isEmpty() || !reached
+                ? completedFuture(false)
+                : offer(member, buckets, Long.MAX_VALUE).thenApply(Reply::accepted));
+  }
+
   private CompletableFuture<Reply> offer(Member member, List<BucketLoad> buckets, long mostLoad) {
     byte[] request = Json.write(new Offer(member.id(), buckets, mostLoad));
     return context

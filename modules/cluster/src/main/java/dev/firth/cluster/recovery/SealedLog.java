@@ -324,7 +324,7 @@ final class SealedLog {
     Member next =
         Optional.ofNullable(successors.join().get(new BucketLoad.Key(read.table(), read.bucket())))
             .filter(tools.health()::seemsWell)
-            .orElseGet(() -> directory.place(read, head.layout().buckets()));
+            .orElseGet(() -> directory.place(read, head));
     List<Tail> tails = table.tails(read, head.committed(read.bucket()), ids.through());
     return directory.records().handOver(read, next, ids, tails);
   }

@@ -135,7 +135,7 @@ final class PartedSharesTest {
         new StreamLayout(Map.of(0, SCHEMA), 0, PartitionSpec.unpartitioned(), 1, 1)
             .withBuckets(buckets);
     TableRef ref = new TableRef(new UUID(1, 1), new TableName("a", "t"));
-    StreamTable table = new StreamTable(ref, layout, "data/", List.of(), first, false, false);
+    StreamTable table = new StreamTable(ref, layout, "data/", List.of(), first, false, false, 1);
     RowSchema schema = RowSchema.of(layout, 0);
     List<BucketRows> parts = JsonRows.parse(schema, body.getBytes(UTF_8), true);
     return new Write(new Target(table, schema), "w:1", parts, body.length());

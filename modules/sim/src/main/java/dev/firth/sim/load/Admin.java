@@ -61,6 +61,10 @@ public final class Admin {
     create(name, buckets, null, "");
   }
 
+  public void createWithMinOwners(TableName name, int buckets, int minOwners) {
+    create(name, buckets, null, ", \"firth.min-owners\": \"" + minOwners + "\"");
+  }
+
   private void create(TableName name, int buckets, @Nullable String transform, String retention) {
     running++;
     String spec =

@@ -234,10 +234,14 @@ final class EngineCommit {
                 });
   }
 
-  /** A write that follows the answer must not be taken by an owner that has the old definition. */
+  /**
+   * A write that follows the answer must not be taken by an owner that has the old definition. An
+   * idle owner reads no head, so it is told of a new minimum of owners too.
+   */
   private CompletableFuture<Void> awaitOwners(Head head) {
     Head.Table table = TableCalls.visible(name, head);
-    return request.commit().revises() && table.progress().buckets() > 0
+    return (request.commit().revises() || request.commit().changesMinOwners())
+            && table.progress().buckets() > 0
         ? context.owners().announceRevision(new TableRef(table.uuid(), name))
         : Futures.done();
   }

@@ -252,6 +252,7 @@ public final class Streams implements StreamTables {
                     progress.offsets(),
                     progress.buckets() >> progress.doublings(),
                     progress.doubling(),
-                    Boolean.parseBoolean(found.properties().get(ImportTables.INFERRED_PROPERTY))));
+                    Boolean.parseBoolean(found.properties().get(ImportTables.INFERRED_PROPERTY)),
+                    StreamRules.minOwners(found.properties())));
   }
 }

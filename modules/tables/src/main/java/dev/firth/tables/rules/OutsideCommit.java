@@ -64,6 +64,16 @@ public final class OutsideCommit {
                     || update instanceof MetadataUpdate.SetDefaultPartitionSpec);
   }
 
+  public boolean changesMinOwners() {
+    return request.updates().stream()
+        .anyMatch(
+            update ->
+                (update instanceof MetadataUpdate.SetProperties set
+                        && set.updated().containsKey(StreamRules.MIN_OWNERS_PROPERTY))
+                    || (update instanceof MetadataUpdate.RemoveProperties remove
+                        && remove.removed().contains(StreamRules.MIN_OWNERS_PROPERTY)));
+  }
+
   /** Whether it asks for this many buckets. */
   public boolean setsBuckets(int buckets) {
     return request.updates().stream()

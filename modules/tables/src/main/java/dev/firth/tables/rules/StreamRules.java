@@ -34,6 +34,8 @@ import org.apache.iceberg.types.Types.NestedField;
 
 /** What a table that takes streams must look like, and how it may change. */
 public final class StreamRules {
+  public static final String MIN_OWNERS_PROPERTY = "firth.min-owners";
+
   private static final int DEFAULT_BUCKETS = 4;
 
   /** The log and the digests of writes keep these IDs in 15 bits. */
@@ -53,6 +55,19 @@ public final class StreamRules {
     return properties.containsKey(KEY_PROPERTY)
         ? (int) Settings.number(properties, BUCKETS_PROPERTY, DEFAULT_BUCKETS, Limits.BUCKETS)
         : 0;
+  }
+
+  /** Earlier releases stored any text under this name, and such a table must still take writes. */
+  public static int minOwners(Map<String, String> properties) {
+    try {
+      return checkMinOwners(properties);
+    } catch (FirthException _) {
+      return 1;
+    }
+  }
+
+  static int checkMinOwners(Map<String, String> properties) {
+    return (int) Settings.number(properties, MIN_OWNERS_PROPERTY, 1, Limits.BUCKETS);
   }
 
   public static StreamLayout layout(Definition table) {

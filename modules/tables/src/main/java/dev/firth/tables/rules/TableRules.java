@@ -111,6 +111,12 @@ public final class TableRules {
     }
     checkFieldIds(before, after);
     checkNewColumns(before, after.schema());
+    if (before == null
+        || !Objects.equals(
+            before.properties().get(StreamRules.MIN_OWNERS_PROPERTY),
+            after.properties().get(StreamRules.MIN_OWNERS_PROPERTY))) {
+      StreamRules.checkMinOwners(after.properties());
+    }
     Expiry.check(after.properties());
     UpkeepRules.of(after.properties(), after.schema());
     return judge(() -> NameMappings.update(withStreams(name, before, after)));
