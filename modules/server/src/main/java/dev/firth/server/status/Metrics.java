@@ -96,13 +96,13 @@ public final class Metrics {
 
   private static MetricSnapshot backlog(
       String unit, String help, NodeStatus status, ToLongFunction<Compaction> measure) {
-    GaugeSnapshot.Builder gauge =
-        GaugeSnapshot.builder().name(PREFIX + "compaction_backlog_" + unit).help(help);
-    for (Compaction table : status.compaction()) {
-      gauge.dataPoint(
-          point((double) measure.applyAsLong(table), Labels.of("table", table.table())));
-    }
-    return gauge.build();
+    // Owners report 0, so that a new table has a series before the node that tends it finds it.
+    Map<String, Double> values = new TreeMap<>();
+    status.tables().forEach(table -> values.put(table.name(), 0.0));
+    status
+        .compaction()
+        .forEach(table -> values.put(table.table(), (double) measure.applyAsLong(table)));
+    return byTable("compaction_backlog_" + unit, help, values);
   }
 
   private static MetricSnapshot gauge(String name, String help, double value) {
@@ -120,6 +120,10 @@ public final class Metrics {
     status
         .tables()
         .forEach(table -> values.merge(table.name(), measure.applyAsDouble(table), Math::max));
+    return byTable(name, help, values);
+  }
+
+  private static MetricSnapshot byTable(String name, String help, Map<String, Double> values) {
     GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
     values.forEach((table, value) -> gauge.dataPoint(point(value, Labels.of("table", table))));
     return gauge.build();
