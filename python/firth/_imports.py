@@ -88,6 +88,7 @@ class BulkImport:
 
         - `append=True` adds the rows in any case. False also refuses any table that was loaded.
         - `new_files` adds to any table, but only files that it has not had. See `Client.new_files`.
+          The parts must name them, and a relative path does not.
         - `replace` takes the place of the table's rows, or of the partitions that have new ones.
         """
         body = {

@@ -141,13 +141,22 @@ final class ImportsApi implements ApiHandler {
         .thenCompose(this::withProgress);
   }
 
-  private static PlanBody parsePlan(byte[] bytes) {
+  private static PlanBody parsePlan(byte[] bytes) throws IOException {
     ObjectNode body = Json.readRequest(bytes, ObjectNode.class);
     JsonNode inputs = body.remove("inputs");
     PlanRequest request = strictly(body, PlanRequest.class);
     request.check();
     boolean pinned = inputs != null && !inputs.isNull();
-    return new PlanBody(request, pinned ? PinnedInputs.encode(inputs, request.parts()) : null);
+    PinnedInputs.Encoded encoded = pinned ? PinnedInputs.encode(inputs, request.parts()) : null;
+    // Relative paths name no files, so a list of them that has grown would be loaded again whole.
+    if (request.newFiles()
+        && request.fingerprint() == null
+        && (encoded == null || SourceFile.inInputs(encoded.bytes()).isEmpty())) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "With 'new_files', a plan's inputs must name its files: as URIs, absolute paths, or objects with a 'uri'. For rows that come from no files, give a 'fingerprint' too, or 'append' instead");
+    }
+    return new PlanBody(request, encoded);
   }
 
   /** A misspelt {@code expected_rows} must not pass for an absent one. */

@@ -91,6 +91,16 @@ class LoadedFilesTest {
   }
 
   @Test
+  void aPlanForNewFilesMustNameSome() {
+    jobs.create("");
+
+    refused(() -> jobs.load("a", "'new_files': true, 'inputs': ['in/a']", "mon"), "absolute paths");
+    refused(() -> jobs.load("b", "'new_files': true", "mon"), "absolute paths");
+    jobs.load("c", "'new_files': true, 'fingerprint': 'monday'", "mon");
+    assertThat(jobs.rows()).isOne();
+  }
+
+  @Test
   void anExplicitFalseGuardsAStreamingTable() {
     jobs.create(STREAMS);
     jobs.load("first", "'append': false", "mon");
