@@ -58,6 +58,22 @@ def test_a_folder_that_grows_is_loaded_once(
     assert numbers(cluster, table) == [*range(7)]
 
 
+def test_a_fixed_id_and_a_misspelt_skip_do_not_pass_in_silence(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    skips = "--skip-column=day", "--skip-column=dya"
+    nightly = "import", table, str(tmp_path), "--new-files", f"--id={table}", *skips
+    arrive(tmp_path, 0)
+    notes = cluster.firth(*nightly).stderr
+    assert "'dya' matches no column" in notes
+    assert "'day' matches" not in notes
+    assert "nothing is added" in cluster.firth(*nightly).stderr
+
+    arrive(tmp_path, 1)
+    assert "1.csv. Give a new --id, or none" in refusal(cluster, *nightly)
+    assert numbers(cluster, table) == [0]
+
+
 def test_partitions_and_the_table_are_replaced(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:

@@ -98,7 +98,9 @@ public final class FileWrites {
     RowFeed tried = new RowFeed(schema, new WriteCuts(), trial);
     Units.requireAlike(
         SchemaParser.fromJson(layout.description().path("schema")), tried.row(), files, quiet);
-    read(new Readers(inputs, options, notes), files, tried);
+    Readers readers = new Readers(inputs, options, notes);
+    read(readers, files, tried);
+    readers.unusedSkips().forEach(notes);
     Predicate<TextRows> cuts = new WriteCuts();
     if (writer != null) {
       // Releases up to 0.2.0 cut by encoded size, and what they began must go on under their IDs.

@@ -172,6 +172,7 @@ public final class Planner {
         new Readers(inputs, job.read(), _ -> {})
             .settingAside(new BadRows(requireNonNullElse(job.maxBadRows(), 0L)));
     Target target = target(job, existing, files, count, readers);
+    readers.unusedSkips().forEach(notes);
     ReadOptions read = target.inferred() ? job.read().forInferredColumns() : job.read();
     JobOptions options =
         new JobOptions(
@@ -291,6 +292,19 @@ public final class Planner {
     if (difference.isPresent()) {
       throw anotherJob(earlier, difference.get());
     }
+    if (job.id() != null
+        && job.load().mode() == Load.Mode.NEW_FILES
+        && earlier.state() == ImportStatus.State.COMMITTED) {
+      // A nightly job with a fixed ID would otherwise succeed for ever, and load nothing.
+      List<InputFile> left =
+          new LoadedInputs(client, job.table(), files).onlyNew(job.load().skipChanged(), _ -> {});
+      if (!left.isEmpty()) {
+        throw new FirthException(
+            ErrorCode.CONFLICT,
+            "Import %s has committed, and cannot take %d new file(s), such as %s. Give a new --id, or none"
+                .formatted(earlier.id(), left.size(), left.getFirst().uri()));
+      }
+    }
     List<InputFile> mended = pinned.changed(files);
     if (!mended.isEmpty()) {
       bulk.amendInputs(pinned.with(mended).json());
@@ -302,7 +316,8 @@ public final class Planner {
         earlier.state() == ImportStatus.State.OPEN
             ? "Resuming import %s, which lacks %d of its %d parts"
                 .formatted(earlier.id(), earlier.missing().size(), earlier.parts())
-            : "Import %s is already closed, and nothing is added".formatted(earlier.id()));
+            : "Import %s is already closed, and nothing is added. To load its inputs again, as after a rollback, give a new --id and --append or --replace"
+                .formatted(earlier.id()));
     return allowBadRows(job, earlier);
   }
 

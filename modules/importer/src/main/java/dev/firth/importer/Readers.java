@@ -175,6 +175,16 @@ record Readers(
     }
   }
 
+  /** A note for each --skip-column that has matched nothing yet. Later rows may still have it. */
+  List<String> unusedSkips() {
+    return options.skipColumns().stream()
+        .filter(name -> !spellings.hasSkipped(name))
+        .map(
+            "--skip-column '%s' matches no column in the first rows. Spell it as the inputs do"
+                ::formatted)
+        .toList();
+  }
+
   /** Whether {@link #infer} guesses any type. Parquet declares its own. */
   boolean guessesTypes(List<InputFile> files) throws IOException {
     for (InputFile file : sample(files)) {

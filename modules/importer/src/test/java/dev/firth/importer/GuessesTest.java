@@ -179,6 +179,18 @@ class GuessesTest {
         .isEqualTo(sample("a,b/1,2", NONE).rows(columns));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a,Card No/1,2", "{\"a\": 1, \"Card No\": 2}"})
+  void aColumnIsLeftOutInAnySpellingOnlyWithIgnoreCase(String content) throws IOException {
+    ReadOptions options = NONE.with("skip_columns", List.of("card_no"));
+    assertThat(sample(content, options).inferred()).contains("Card No");
+
+    Sample sample = sample(content, options.with("ignore_case", true));
+    assertThat(sample.inferred()).isEqualTo("a long");
+    String columns = "a long, card_no long";
+    assertThat(sample.rows(columns)).isEqualTo(sample("a,card_no/1,", NONE).rows(columns));
+  }
+
   @Test
   void aCellWithoutAHeaderCanBeLeftOut() throws IOException {
     ReadOptions options = NONE.with("no_header", true).with("skip_columns", List.of("column_2"));

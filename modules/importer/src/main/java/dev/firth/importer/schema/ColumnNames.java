@@ -35,6 +35,11 @@ public final class ColumnNames {
         : indexOf(Arrays.stream(struct.children).map(field -> field.name).toList(), name);
   }
 
+  /** Whether two names differ in no more than case, outer spaces, and spaces for underscores. */
+  public static boolean match(String one, String other) {
+    return loose(one).equalsIgnoreCase(loose(other));
+  }
+
   /** The same text for all names that match each other. */
   static String fold(String name) {
     return loose(name).toLowerCase(Locale.ROOT);

@@ -3,7 +3,9 @@ package dev.firth.importer.schema;
 import dev.firth.rows.format.Field;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -19,6 +21,8 @@ public final class NameSpellings {
 
   /** The entries that are not the table's own spelling. */
   private final Map<String, String> inexact = new ConcurrentHashMap<>();
+
+  private final Set<String> skipped = ConcurrentHashMap.newKeySet();
 
   private NameSpellings(Map<String, String> known, boolean learning) {
     this.spellings = new ConcurrentHashMap<>(known);
@@ -38,6 +42,15 @@ public final class NameSpellings {
   /** What a plan pins. */
   public Map<String, String> inexact() {
     return new TreeMap<>(inexact);
+  }
+
+  /** Notes that these names of --skip-column have matched a column. */
+  public void noteSkipped(List<String> names) {
+    skipped.addAll(names);
+  }
+
+  public boolean hasSkipped(String name) {
+    return skipped.contains(name);
   }
 
   /** Refuses a name for the struct's child at this position, if the inputs have another. */

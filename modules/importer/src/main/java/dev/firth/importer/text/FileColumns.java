@@ -38,6 +38,7 @@ public final class FileColumns {
   private final ReadOptions options;
   private final NameSpellings spellings;
   private final IdentityHashMap<Field, Map<String, Integer>> found = new IdentityHashMap<>();
+  private final Map<String, Boolean> skipped = new HashMap<>();
 
   /** A folder such as {@code depot=north}. */
   public record Folder(String name, @Nullable String value) {}
@@ -56,7 +57,18 @@ public final class FileColumns {
   }
 
   public boolean skips(String column) {
-    return options.skipColumns().contains(column);
+    return !options.skipColumns().isEmpty() && skipped.computeIfAbsent(column, this::isNamed);
+  }
+
+  private boolean isNamed(String column) {
+    List<String> names =
+        options.skipColumns().stream()
+            .filter(
+                name ->
+                    options.ignoreCase() ? ColumnNames.match(name, column) : name.equals(column))
+            .toList();
+    spellings.noteSkipped(names);
+    return !names.isEmpty();
   }
 
   /** The position of the struct's child that a name in the file means, or -1. */
