@@ -1,0 +1,238 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Damages.A_WHILE_MS;
+import static dev.firth.sim.Damages.store;
+import static dev.firth.sim.Story.FOREVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Mishap;
+import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Admin;
+import dev.firth.sim.load.Stream;
+import dev.firth.sim.load.WholeWrite;
+import dev.firth.sim.world.Exchange;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Request;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Orders of events around a bundle's outcome that random seeds seldom reach. */
+final class BundleRacesStoriesTest {
+  /** A table with buckets on three nodes, one of which is its committer. */
+  private static final class Stage {
+    final Story story;
+    final Host committer;
+    final Host second;
+    final Host third;
+    final List<Stream> streams;
+
+    Stage(long seed) {
+      story = new Story(seed, 16);
+      story.writeFor(IntStream.range(0, 16).mapToObj(story::stream).toList(), 6_000);
+      story.world.run(4_000);
+      committer = story.committer();
+      List<Host> others = story.rig.running().stream().filter(host -> host != committer).toList();
+      second = others.get(0);
+      third = others.get(1);
+      streams =
+          IntStream.range(0, 16)
+              .mapToObj(bucket -> story.stream(bucket).via(story.owner(bucket).name()))
+              .toList();
+    }
+
+    int bucketOf(Host owner) {
+      return IntStream.range(0, 16).filter(b -> story.owner(b) == owner).findFirst().orElseThrow();
+    }
+
+    Stream streamTo(Host owner) {
+      return streams.get(bucketOf(owner));
+    }
+
+    Stream anotherClient(Host owner) {
+      return story.stream(bucketOf(owner)).via(owner.name()).patient();
+    }
+
+    /** The first owner coordinates it, and its ID is at home there. */
+    Write[] send(String id, Host... owners) {
+      List<Stream> theirs = Arrays.stream(owners).map(this::streamTo).toList();
+      return WholeWrite.send(theirs, Stream.atHome(id, bucketOf(owners[0]))).toArray(Write[]::new);
+    }
+
+    /** A client's first write of several keys chooses the coordinator of its later ones. */
+    void coordinateAt(Host coordinator) {
+      Host other = coordinator == second ? committer : second;
+      story.until(send("first", coordinator, other, third)[0]::visible);
+      // It then knows the owners, and makes a bundle at once.
+      story.until(sendToThirdAlone("second")[0]::visible);
+    }
+
+    /** Its rows and its ID's home are all with the third node, so no tie guards it. */
+    Write[] sendToThirdAlone(String id) {
+      List<Stream> two =
+          IntStream.range(0, 16)
+              .filter(bucket -> story.owner(bucket) == third)
+              .limit(2)
+              .mapToObj(streams::get)
+              .toList();
+      return WholeWrite.send(two, Stream.atHome(id, bucketOf(third))).toArray(Write[]::new);
+    }
+
+    String idOf(Host host) {
+      return story.incarnation(bucketOf(host));
+    }
+
+    void watchReads(String prefix, List<Exchange> seen) {
+      Predicate<Request> which = r -> r.from() == committer && r.key().startsWith(prefix);
+      var _ = store(story).intercept(e -> which.test(e.request()) && !seen.add(e));
+    }
+  }
+
+  @Stories
+  void heirsAbortAWholeBundleThatFollowsAnIncompleteOne(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    stage.coordinateAt(stage.second);
+    story.faults.hold(Story.at(stage.third, Step.SEGMENT), A_WHILE_MS);
+    stage.send("incomplete", stage.second, stage.committer, stage.third);
+    story.world.run(100);
+    Write[] whole = stage.send("whole", stage.second, stage.committer);
+    story.world.run(600);
+
+    story.faults.crash(stage.second, 30_000);
+    story.faults.crash(stage.third, 30_000);
+
+    story.until(whole[0]::visible);
+    assertThat(story.count("heirs abort a bundle")).isGreaterThanOrEqualTo(2);
+    story.end();
+  }
+
+  /** A sealed coordinator may run on, and would commit a bundle whose parts were all logged. */
+  @Stories
+  void aPartThatArrivesAfterTheFenceIsNotLogged(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    Host coordinator = stage.second;
+    stage.coordinateAt(coordinator);
+    story.rig.store().setLatency(5, 10);
+    story.faults.hold(Story.at(coordinator, Step.HEARTBEAT), FOREVER);
+    story.faults.hold(Story.at(coordinator, Step.READ_NODE), FOREVER);
+    story.faults.pause(coordinator.pulseLoop(), FOREVER);
+    story.world.run(600);
+
+    // The proposal gets through, and the rows that follow its answer are late.
+    story.rig.network().stall(stage.third.name(), coordinator.name(), 100);
+    stage.sendToThirdAlone("alone");
+    story.world.run(80);
+    story.rig.network().stall(coordinator.name(), stage.third.name(), 1_400);
+    story.world.run(3_000);
+
+    assertThat(story.count("heirs abort a bundle")).isPositive();
+    assertThat(story.count("an owner logs an abort")).as("parts that were logged").isZero();
+    story.end();
+  }
+
+  /** Its rows are in a version, so only the verdict still needs the owner's segment. */
+  @Stories
+  void anOwnerKeepsACommittedPartUntilItsOutcomeIsOnTheStore(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    stage.coordinateAt(stage.second);
+    story.world.run(10_000);
+    story.faults.cutFromStore(request -> request.key().startsWith("verdicts/"), false, FOREVER);
+    story.faults.cutFromStore(Story.at(stage.second, Step.HEARTBEAT), false, 1_000);
+    Write[] shares = stage.sendToThirdAlone("alone");
+    story.until(shares[0]::acknowledged);
+    story.faults.crash(stage.second, 500);
+    story.until(shares[0]::visible);
+    story.world.run(A_WHILE_MS);
+
+    story.faults.crash(stage.third, 500);
+    story.world.run(A_WHILE_MS);
+
+    Damages.endWith(story, shares);
+    assertThat(story.count("heirs commit a bundle")).isPositive();
+  }
+
+  @Stories
+  void aProposalThatArrivesAfterADoublingIsRefused(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    stage.coordinateAt(stage.second);
+    story.rig.store().setLatency(1, 2);
+    new Admin(story.rig.clients()).doubleBuckets(Story.TABLE);
+    story.rig.network().stall(stage.second.name(), stage.third.name(), 900);
+    Write[] shares = stage.sendToThirdAlone("alone");
+    story.untilMarked("a table is doubled");
+
+    Damages.endWith(story, shares);
+  }
+
+  @Stories
+  void aCommitterTakesNoUndecidedPartFromASilentOwnersLog(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    Host silent = stage.third;
+    stage.coordinateAt(stage.second);
+    story.faults.hold(request -> Step.of(request) == Step.FREEZE, FOREVER);
+    story.faults.hold(Story.at(stage.second, Step.HEARTBEAT), FOREVER);
+    story.faults.trap(Story.at(silent, Step.SEGMENT), Mishap.PAUSE_AFTER, FOREVER);
+    List<Exchange> reads = new ArrayList<>();
+    stage.watchReads("logs/" + stage.idOf(silent), reads);
+
+    Write[] shares = stage.sendToThirdAlone("alone");
+    story.world.run(300);
+    Write later = story.write(stage.anotherClient(stage.committer));
+    story.world.run(6_000);
+
+    assertThat(reads).as("the committer's reads of the log").isNotEmpty();
+    assertThat(later.visible()).isFalse();
+    assertThat(shares).noneMatch(Write::visible);
+    Damages.endWith(story, later);
+  }
+
+  /**
+   * The committer has read the part, and is slow to read its outcome. Meanwhile the owner wakes and
+   * logs the abort, which the coordinator's record then no longer lists.
+   */
+  @Stories
+  void norOneWhoseAbortHasBeenForgottenSinceItReadTheLog(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    Host silent = stage.third;
+    stage.coordinateAt(stage.second);
+    String record = "nodes/" + stage.idOf(stage.second);
+    String log = "logs/" + stage.idOf(silent);
+    story.rig.store().setLatency(50, 100);
+    story.faults.cutFromStore(request -> Step.of(request) == Step.FREEZE, false, FOREVER);
+    stage.sendToThirdAlone("alone");
+    story.world.run(20);
+    story.rig.network().stall(silent.name(), stage.second.name(), 2_000);
+    Write behind = story.send(stage.anotherClient(silent));
+    story.world.run(400);
+    silent.pause();
+    Write beside = story.write(stage.anotherClient(stage.committer));
+    story.untilMarked("a logged bundle is aborted");
+    story.world.run(1_000);
+
+    List<Exchange> logReads = new ArrayList<>();
+    stage.watchReads(log, logReads);
+    story.until(() -> !logReads.isEmpty());
+    List<Exchange> held = new ArrayList<>();
+    Predicate<Request> outcome = r -> r.from() == stage.committer && r.key().equals(record);
+    Runnable stop = store(story).intercept(e -> outcome.test(e.request()) && held.add(e));
+    story.world.run(300);
+    story.faults.hold(Story.at(silent, Step.DATA), 2_000);
+    silent.resume();
+    story.untilMarked("an owner logs an abort");
+    story.world.run(800);
+    stop.run();
+    held.forEach(Exchange::deliver);
+    story.world.run(2_000);
+
+    Damages.endWith(story, beside, behind);
+  }
+}
