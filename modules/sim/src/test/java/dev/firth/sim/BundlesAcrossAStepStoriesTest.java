@@ -56,6 +56,7 @@ final class BundlesAcrossAStepStoriesTest {
       blind.clear();
 
       story.until(() -> shares.stream().allMatch(Write::visible));
+      assertThat(story.count("heirs commit a bundle")).isPositive();
       List<Write> after = WholeWrite.send(streams, "after");
       story.until(() -> after.stream().allMatch(Write::visible));
     }

@@ -11,7 +11,9 @@ import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Violation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -49,9 +51,23 @@ final class BundlesInTimeStoriesTest {
   @Test
   @ExpectedToFail(
       value = "A bundle takes three exchanges of letters, and two more if an owner is full",
-      withExceptions = Violation.class)
-  void soAreTheyForEverySeed() {
-    LongStream.range(12, 200).parallel().forEach(BundlesInTimeStoriesTest::postWhileAllAreCutApart);
+      withExceptions = TimeoutException.class)
+  void soAreTheyForEverySeed() throws TimeoutException {
+    long[] late =
+        LongStream.range(12, 200).parallel().filter(BundlesInTimeStoriesTest::isLate).toArray();
+    if (late.length > 0) {
+      throw new TimeoutException("Seeds " + Arrays.toString(late) + " miss the 15 s");
+    }
+  }
+
+  private static boolean isLate(long seed) {
+    try {
+      postWhileAllAreCutApart(seed);
+      return false;
+    } catch (Violation e) {
+      assertThat(e).hasMessageStartingWith("P6 15 s");
+      return true;
+    }
   }
 
   private static void postWhileAllAreCutApart(long seed) {

@@ -47,25 +47,50 @@ final class Judge {
     }
     boolean whole = seen.values().stream().anyMatch(Promise.Seen::coversWholeWrite);
 
-    Repeats.Verdict verdict = whole ? compareWhole(write, digests) : compareByBucket(write, seen);
+    List<BucketRows> pieces =
+        requireNonNull(write.split).pieces().stream().filter(p -> p.rowCount() > 0).toList();
+    Repeats.Verdict verdict = whole ? compareWhole(write, digests) : Repeats.Verdict.OTHER_ROWS;
+    if (verdict != Repeats.Verdict.RETRY) {
+      // An earlier release's write is a retry whatever else has had its ID in other buckets.
+      Map<Integer, Promise.Seen> earlier = ofEarlierRelease(pieces, seen, whole);
+      if (earlier.size() == pieces.size()) {
+        verdict = compareByBucket(write, earlier);
+      } else if (!whole) {
+        verdict = compareByBucket(write, seen);
+      }
+    }
     if (verdict == null) {
       return Ruling.LATER;
     } else if (verdict != Repeats.Verdict.RETRY) {
       return new Ruling.Refuse(Repeats.refusal(verdict, write.id(), table.known()));
     }
-    List<BucketRows> pieces =
-        requireNonNull(write.split).pieces().stream().filter(p -> p.rowCount() > 0).toList();
     List<BucketRows> stored = pieces.stream().filter(p -> seen.containsKey(p.bucket())).toList();
     if (stored.size() == pieces.size()) {
       return new Ruling.Duplicate(acks(write, stored, seen));
     }
     if (!whole) {
       // A client up to release 0.2.0 has left the write in part.
-      return new Ruling.Log(acks(write, stored, seen));
+      return outdated
+          ? new Ruling.Refuse(table.outdated())
+          : new Ruling.Log(acks(write, stored, seen));
     }
     // Its other buckets were not asked, or answered just before the first try settled there.
     write.isRepeat = true;
     return Ruling.LATER;
+  }
+
+  /** A sighting without a digest is of release 0.1.0, unless the home has spared it the read. */
+  private static Map<Integer, Promise.Seen> ofEarlierRelease(
+      List<BucketRows> pieces, Map<Integer, Promise.Seen> seen, boolean whole) {
+    Map<Integer, Promise.Seen> found = new TreeMap<>();
+    for (BucketRows piece : pieces) {
+      if (seen.get(piece.bucket()) instanceof Promise.Seen each
+          && !each.coversWholeWrite()
+          && !(whole && each.digests().isEmpty())) {
+        found.put(piece.bucket(), each);
+      }
+    }
+    return found;
   }
 
   private Repeats.Verdict compareWhole(PendingWrite write, List<Digest> digests) {

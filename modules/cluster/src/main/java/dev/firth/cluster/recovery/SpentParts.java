@@ -62,8 +62,10 @@ final class SpentParts {
         .thenApply(_ -> this::isSpent);
   }
 
+  /** The log must outlast a tentative part until its bundle's outcome is found on the store. */
   private boolean isSpent(Part part) {
     return !part.entries().isEmpty()
+        && part.tentative() == null
         && part.entries().stream()
             .allMatch(
                 entry -> entry.offset() < requireNonNull(spentBelow.get(key(part, entry))).join());
