@@ -30,7 +30,7 @@ final class Judge {
     Map<Integer, Promise.Seen> seen = new TreeMap<>();
     boolean outdated = false;
     for (Promise.Finding finding : findings) {
-      if (finding.state() == Promise.State.UNKNOWN) {
+      if (!finding.isJudged()) {
         return Ruling.LATER;
       }
       outdated |= finding.state() == Promise.State.OUTDATED;

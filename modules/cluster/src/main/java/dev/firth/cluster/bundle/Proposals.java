@@ -43,7 +43,12 @@ final class Proposals {
 
   record Proposed(PendingWrite write, List<Place> places) {
     boolean isKnownAnywhere() {
-      return findings().anyMatch(finding -> !finding.seen().isEmpty());
+      return findings().anyMatch(finding -> !finding.seen().isEmpty()) || isUsed();
+    }
+
+    /** Whether it will add no rows, whatever else its owners find. */
+    boolean isUsed() {
+      return findings().anyMatch(finding -> finding.state() == Promise.State.USED);
     }
 
     private Stream<Promise.Finding> findings() {
@@ -57,8 +62,7 @@ final class Proposals {
 
     /** Whether every owner has had all that it needs to judge the write. */
     boolean isJudged() {
-      return findings().filter(finding -> finding.state() != Promise.State.UNKNOWN).count()
-          == places.size();
+      return findings().filter(Promise.Finding::isJudged).count() == places.size();
     }
   }
 

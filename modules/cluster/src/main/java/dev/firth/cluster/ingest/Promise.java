@@ -31,6 +31,8 @@ public record Promise(
     READY,
     /** It was made for an earlier revision of the table. */
     OUTDATED,
+    /** Its home knows the ID, so it will add no rows. The first try's digest is being read. */
+    USED,
     /** The owner cannot tell yet, and should be asked again. */
     UNKNOWN
   }
@@ -39,8 +41,14 @@ public record Promise(
   public record Finding(State state, List<Seen> seen) {
     static final Finding UNKNOWN = new Finding(State.UNKNOWN, List.of());
 
+    static final Finding USED = new Finding(State.USED, List.of());
+
+    public boolean isJudged() {
+      return state != State.UNKNOWN && state != State.USED;
+    }
+
     boolean mayBeLogged() {
-      return state != State.UNKNOWN && seen.stream().noneMatch(Seen::coversWholeWrite);
+      return isJudged() && seen.stream().noneMatch(Seen::coversWholeWrite);
     }
   }
 

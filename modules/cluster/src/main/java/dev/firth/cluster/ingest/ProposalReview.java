@@ -78,6 +78,9 @@ final class ProposalReview {
     for (int number : write.buckets()) {
       known &= look(number, write, seen);
     }
+    if (!known && isUsed(write)) {
+      return Promise.Finding.USED;
+    }
     boolean current = table.takes(write.basis());
     if (known && !seen.isEmpty()) {
       known = isOver(table.durability(write.id()));
@@ -87,6 +90,14 @@ final class ProposalReview {
     return known
         ? new Promise.Finding(current ? Promise.State.READY : Promise.State.OUTDATED, seen)
         : Promise.Finding.UNKNOWN;
+  }
+
+  private boolean isUsed(Proposal.Write write) {
+    return write.home() != Proposal.HOME_ELSEWHERE
+        && table.bucket(write.home()) instanceof OwnedBucket home
+        && home.accepting()
+        && home.ids().homed()
+        && home.ids().find(write.id()) instanceof Sighting.LongAgo;
   }
 
   /** Adds what a bucket remembers of an ID, and tells whether that is known now. */
