@@ -5,6 +5,7 @@ import static dev.firth.sim.Damages.store;
 import static dev.firth.sim.Story.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.cluster.log.DeadLog;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Mishap;
 import dev.firth.sim.faults.Step;
@@ -142,7 +143,8 @@ final class BundleRacesStoriesTest {
     Story story = stage.story;
     stage.coordinateAt(stage.second);
     story.world.run(10_000);
-    story.faults.cutFromStore(request -> request.key().startsWith("verdicts/"), false, FOREVER);
+    String verdict = "verdicts/" + stage.idOf(stage.second);
+    story.faults.cutFromStore(request -> request.key().equals(verdict), false, FOREVER);
     story.faults.cutFromStore(Story.at(stage.second, Step.HEARTBEAT), false, 1_000);
     Write[] shares = stage.sendToThirdAlone("alone");
     story.until(shares[0]::acknowledged);
@@ -155,6 +157,46 @@ final class BundleRacesStoriesTest {
 
     Damages.endWith(story, shares);
     assertThat(story.count("heirs commit a bundle")).isPositive();
+  }
+
+  /** Heirs forget the parts of a long log whose rows are committed and whose IDs are stored. */
+  @Stories
+  void soDoItsHeirsIfItsLogIsLong(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    List<Stream> others = story.another("other", 16);
+    stage.coordinateAt(stage.second);
+    story.writeFor(others, 10_000);
+    String holdings = "holdings/" + stage.idOf(stage.third);
+    awaitChange(story, others, holdings);
+    story.writeFor(others, 3_000);
+    String verdict = "verdicts/" + stage.idOf(stage.second);
+    story.faults.cutFromStore(request -> request.key().equals(verdict), false, FOREVER);
+    story.faults.cutFromStore(Story.at(stage.second, Step.HEARTBEAT), false, 1_000);
+    Write[] shares = stage.sendToThirdAlone("alone");
+    story.until(shares[0]::acknowledged);
+    story.faults.crash(stage.second, 500);
+    awaitChange(story, others, holdings);
+    story.faults.cutFromStore(Story.at(stage.third, Step.HOLDINGS), false, FOREVER);
+    String log = "logs/" + stage.idOf(stage.third);
+    story.writeFor(others, 60_000);
+    assertThat(store(story).keysUnder(log)).hasSizeGreaterThan(DeadLog.WAVE_SLOTS);
+
+    story.faults.crash(stage.third, 500);
+    // Until the store's client has given up the puts of verdicts that were reached earlier.
+    story.world.run(3 * A_WHILE_MS);
+
+    Damages.endWith(story, shares);
+    assertThat(story.count("heirs commit a bundle")).isPositive();
+  }
+
+  /** Keeps streams busy until there is a new key under a prefix. */
+  private static void awaitChange(Story story, List<Stream> streams, String prefix) {
+    List<String> before = store(story).keysUnder(prefix);
+    for (int n = 0; before.containsAll(store(story).keysUnder(prefix)); n++) {
+      assertThat(n).as("it happens within ten seconds").isLessThan(100);
+      story.writeFor(streams, 100);
+    }
   }
 
   @Stories
