@@ -49,6 +49,9 @@ No seed that was run reached the first two. Their stories took several tries:
 | a planned move waits for undecided bundles | -988 | handoff is whole |
 | a bundle's part is logged only with its promise's token | -987 | P2 once |
 
+With every safeguard in place, 397 of the 400 seeds from -1000 passed. Seeds -814, -786 and -691 missed the 15 s.
+So "an undecided bundle holds cuts", which only a time limit caught, rests on weaker evidence than the rest.
+
 Two entries for tickets and two for halves of shares went with their code. So did those for rounds, though heirs still close an open round of release 0.3.0.
 
 ## Removals that only stories catch
