@@ -63,10 +63,21 @@ Looking in every bucket without also waiting for the lookups changed nothing. A 
 
 What is left: undecided parts count as debts, so after some seconds the owners say that they are full, and asking for room takes two more exchanges. Sending the offsets with the vote would save one. That was not tried.
 
-### Two bugs that a reader found
+### Doublings
+
+Of the 4,550 seeds that had all passed with rounds, five missed a time limit. In one, an owner kept a reservation for a coordinator that was frozen, and so held a version up for 6 s. Reservations of a node that has gone are now dropped.
+
+The other four had two doublings and a failure in a row. A simulated stream writes several keys of one bucket, so after a doubling it needs a bundle, and a cold repeat ahead of it cost another 0.9 s.
+That was enough to miss the short calm between two handoffs. A stream now passes a repeat as soon as its home knows the ID, without waiting for the digest. **Two seeds still miss the 15 s, which is worse than before.**
+In both, the client spends seconds on being told `stale_table` and looking the table up. A coordinator could split such a write instead of refusing it, if the clients learnt the new N from its answer. That was not built.
+
+### What readers and real clients found
 
 - A committer that reads a silent owner's log looked an open part up in the coordinator's record. In between, the owner could log the abort and the coordinator forget it, and the part then looked committed.
   The record now counts only if the log has not grown since it was read. No seed had found this.
+- Heirs forgot the tentative parts of a long log, retired its writer, and could then abort an acknowledged bundle. See [the review](../runs/review-of-bundles.md).
+- Under an ID of 0.3.0, a mere comparison could add rows, and a true repeat could be refused.
+- An owner asked twice whether a line was eligible, and the real clock moved in between. The simulation's clock stands still within a task, so it could not have found that.
 - A kept late answer could name a former owner, and was passed on as a duplicate's. Seeds found that too.
 
 ## Not built

@@ -8,7 +8,7 @@ and removed each new safeguard to see whether anything noticed.
 | Bug | How it was found | Fix |
 |---|---|---|
 | A committer read a silent owner's log, and then the coordinator's record. In between the owner logged an abort and the record forgot it, so the part passed for committed. Wrong rows entered a version. | By reading, then `norOneWhoseAbortHasBeenForgottenSinceItReadTheLog` | df6f936c: the record counts only if the log has not grown |
-| Heirs forgot the committed parts of a long log, and retired its writer before the verdict. The inquest took that for "logged nothing", and aborted an acknowledged bundle. | By reading, then `soDoItsHeirsIfItsLogIsLong` | The story passes if `SpentParts` never takes a tentative part for spent. Only tried on a copy here. |
+| Heirs forgot the committed parts of a long log, and retired its writer before the verdict. The inquest took that for "logged nothing", and aborted an acknowledged bundle. | By reading, then `soDoItsHeirsIfItsLogIsLong` | `SpentParts` now never takes a tentative part for spent. |
 | A late answer that was kept for retries could become a duplicate's answer with no owner. | Seeds -982, -896, -842, -839 and -790 | `LateAnswers` asks the owners again |
 
 No seed that was run reached the first two. Their stories took several tries:
