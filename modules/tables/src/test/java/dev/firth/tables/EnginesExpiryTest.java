@@ -9,11 +9,17 @@ import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +101,79 @@ final class EnginesExpiryTest extends HistoryFixture {
     engine().expireSnapshots().expireSnapshotId(reader.currentSnapshot().parentId()).commit();
 
     assertThatCode(() -> files(reader.newScan())).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itSparesAFileThatWasRemovedAndAddedAgain(boolean streams) {
+    DataFile file = removedFile(streams, Map.of());
+    engine().newAppend().appendFile(file).commit();
+    append();
+
+    engine().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+
+    assertThat(files(cluster.read().newScan())).hasSize(3);
+    Reachable.checkNothingIsMissing(cluster);
+  }
+
+  /** The library also cleans up after the snapshots that went while it ran. */
+  @Test
+  void itSparesSuchAFileWhenFirthExpiresTheRemovalMeanwhile() {
+    DataFile file = removedFile(false, Map.of(TableProperties.MAX_SNAPSHOT_AGE_MS, "1000"));
+    engine().newAppend().appendFile(file).commit();
+    append();
+    TableOperations real = ((BaseTable) engine()).operations();
+    InvocationHandler pauseAtCommit =
+        (_, method, arguments) -> {
+          if (method.getName().equals("commit")) {
+            cluster.node(0).tables.start();
+            cluster.loop.advance(TestCluster.GRACE_MS / 2);
+          }
+          return method.invoke(real, arguments);
+        };
+    Object pausing =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {TableOperations.class}, pauseAtCommit);
+
+    new BaseTable((TableOperations) pausing, "events")
+        .expireSnapshots()
+        .expireOlderThan(0)
+        .commit();
+
+    assertThat(SnapshotUtil.currentAncestors(cluster.read()))
+        .extracting(Snapshot::operation)
+        .containsOnly("append");
+    Reachable.checkNothingIsMissing(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aRemovedFileIsDeletedHoweverManyVersionsFollowedItsRemoval(int later) {
+    DataFile file = removedFile(true, Map.of());
+    for (int i = 0; i < later; i++) {
+      append();
+    }
+
+    engine().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    collect();
+
+    assertThat(cluster.store.keys("tables/")).noneMatch(file.location()::endsWith);
+    Reachable.checkNothingElseIsLeft(cluster);
+  }
+
+  /** Makes a table of two files, and takes one out. */
+  private DataFile removedFile(boolean streams, Map<String, String> properties) {
+    table = cluster.create(1);
+    if (streams) {
+      stream(2);
+    } else {
+      recreateWithoutStreams(properties);
+      append();
+      append();
+    }
+    DataFile file = files(engine().newScan()).getFirst();
+    engine().newDelete().deleteFile(file).commit();
+    return file;
   }
 
   private long append() {

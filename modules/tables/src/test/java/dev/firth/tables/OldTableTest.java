@@ -3,17 +3,22 @@ package dev.firth.tables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.runtime.Futures;
+import dev.firth.tables.head.Keys;
 import dev.firth.tables.rules.UpkeepRules;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFiles;
+import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +91,50 @@ final class OldTableTest extends HistoryFixture {
 
     assertThat(stored()).containsExactlyInAnyOrderElementsOf(filesFrom(1));
     assertThat(stored(key)).asString().contains("/rows/105-").doesNotContain("/rows/905-");
+  }
+
+  /** A tag between the two roots lets the earlier one go while the later one's gap is unchanged. */
+  @Test
+  void aRootIsNotUsedIfTheRootWhoseManifestsItSharesWentWhileItWasWritten() {
+    addDay(List.of());
+    List<Long> beforeTag = SnapshotUtil.currentAncestorIds(engine());
+    addDay(List.of());
+    tag("kept");
+    addDay(List.of());
+    long afterTag = engine().currentSnapshot().snapshotId();
+    addDay(List.of());
+    engine().expireSnapshots().expireOlderThan(0).expireSnapshotId(afterTag).commit();
+    List<String> shared = manifests().stream().filter(uri -> uri.contains("-of-")).toList();
+
+    CompletableFuture<Void> resume = new CompletableFuture<>();
+    List<String> held = new ArrayList<>();
+    cluster.store.beforePut =
+        key -> {
+          if (held.isEmpty() && key.endsWith(Keys.MANIFEST_LIST)) {
+            held.add(key);
+          }
+          return held.contains(key) ? resume : Futures.done();
+        };
+    collect();
+    assertThat(held).as("the list of the root that is to follow the tag").hasSize(1);
+
+    // The tag's next root then shares nothing, so the copies become garbage.
+    engine().updateProperties().set(UpkeepRules.LARGE_MANIFEST_FILES, "1000").commit();
+    ExpireSnapshots expiry = engine().expireSnapshots().expireOlderThan(0);
+    beforeTag.forEach(expiry::expireSnapshotId);
+    expiry.commit();
+    collect();
+    assertThat(shared).isNotEmpty();
+    assertThat(cluster.store.keys("tables/"))
+        .noneMatch(key -> shared.contains(cluster.store.root() + key));
+
+    resume.complete(null);
+    collect();
+
+    assertThat(engine().snapshot(afterTag)).as("another root has taken its place").isNull();
+    assertThat(planned(cluster.read().newIncrementalAppendScan()))
+        .containsExactlyInAnyOrderElementsOf(filesFrom(1));
+    Reachable.checkNothingIsMissing(cluster);
   }
 
   private void addDay(List<DataFile> more) {

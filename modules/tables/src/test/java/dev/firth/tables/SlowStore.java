@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -43,6 +44,9 @@ final class SlowStore implements Store {
 
   /** Is told the key of each read. */
   Consumer<String> onRead = _ -> {};
+
+  /** What a key's conditional put waits for. */
+  Function<String, CompletableFuture<Void>> beforePut = _ -> completedFuture(null);
 
   long puts;
   long gets;
@@ -104,7 +108,9 @@ final class SlowStore implements Store {
       return failedFuture(new StoreException("refused", false));
     }
     ByteBuf copy = count(body);
-    return slowly(() -> memory.putIf(key, etag, copy))
+    return beforePut
+        .apply(key)
+        .thenCompose(_ -> slowly(() -> memory.putIf(key, etag, copy)))
         .exceptionally(_ -> new PutResult.Unknown("lost"));
   }
 

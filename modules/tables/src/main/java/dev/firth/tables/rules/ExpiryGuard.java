@@ -30,7 +30,18 @@ public final class ExpiryGuard {
 
   /** Whether a change leaves a table without the guard that it needs. */
   public static boolean isMissing(Metadata before, Metadata after) {
-    return !after.refs().has(BRANCH) && (neededBy(before) || neededBy(after));
+    return !after.refs().has(BRANCH)
+        && (neededBy(before) || neededBy(after) || expiresBesideRemovals(before, after));
+  }
+
+  /**
+   * Whether snapshots go from a history in which files were removed. A removed file may have been
+   * added again, and the library would delete it. And if the version that removed it stays, the
+   * library would leave the file but delete the manifests by which the collector finds it.
+   */
+  private static boolean expiresBesideRemovals(Metadata before, Metadata after) {
+    return !before.snapshots().stream().allMatch(Snap::appends)
+        && !after.snapshotIds().containsAll(before.snapshotIds());
   }
 
   /**
