@@ -37,7 +37,7 @@ Incremental readers take only entries that are marked as added by the snapshot i
 PyIceberg 0.11 overwrites the status of such an entry, which is why no other manifest has them. Here every entry is live, so its scans are right; a test reads such a root with it, and starts a Spark stream there.
 Its `inspect.entries` on the root itself was not tried. Small manifests are copied as before.
 
-A new hazard comes with the sharing: the earlier root may leave the table while the next is being written, and its manifests be collected. So a splice names the root that it borrowed from, and applies only while that is retained. No test stages that race.
+A new hazard comes with the sharing: the earlier root may leave the table while the next is being written, and its manifests be collected. So a splice names the root that it borrowed from, and applies only while that is retained. A test [stages that race](../bugs/expiry-deleted-a-live-file.md#a-root-that-loses-its-predecessor).
 
 ## Results
 
@@ -71,5 +71,5 @@ With 10 million files a commit puts 38 kB where a new table's puts 28, and we sa
 
 ## What went wrong
 
-- Our first tests let Iceberg's Java library clean up after its own expiry, on a table without the guard branch. It deleted a file that had been removed and then added again, and it deleted the manifests through which Firth would have found the files to collect, so those stayed. We took the first for our own bug. With the library's deletes turned off, both tests passed. Neither is fixed.
+- Our first tests let Iceberg's Java library clean up after its own expiry, on a table without the guard branch. It deleted a file that had been removed and then added again, and it deleted the manifests through which Firth would have found the files to collect, so those stayed. We took the first for our own bug. With the library's deletes turned off, both tests passed. Both were [fixed later](../bugs/expiry-deleted-a-live-file.md).
 - The first root of a table cannot be made cheap in this way, as there is nothing to share.

@@ -115,19 +115,22 @@ final class OldTableTest extends HistoryFixture {
           }
           return held.contains(key) ? resume : Futures.done();
         };
-    collect();
+    cluster.node(0).tables.start();
+    for (int second = 0; second < 120 && held.isEmpty(); second++) {
+      cluster.loop.advance(1_000);
+    }
     assertThat(held).as("the list of the root that is to follow the tag").hasSize(1);
 
-    // The tag's next root then shares nothing, so the copies become garbage.
+    // The tag's next root then shares nothing, so the engine deletes the copies.
     engine().updateProperties().set(UpkeepRules.LARGE_MANIFEST_FILES, "1000").commit();
     ExpireSnapshots expiry = engine().expireSnapshots().expireOlderThan(0);
     beforeTag.forEach(expiry::expireSnapshotId);
     expiry.commit();
-    collect();
     assertThat(shared).isNotEmpty();
     assertThat(cluster.store.keys("tables/"))
         .noneMatch(key -> shared.contains(cluster.store.root() + key));
 
+    assertThat(engine().snapshot(afterTag)).as("no other root came first").isNotNull();
     resume.complete(null);
     collect();
 
