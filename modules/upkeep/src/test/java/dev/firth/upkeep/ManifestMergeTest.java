@@ -37,8 +37,10 @@ class ManifestMergeTest {
         .filteredOn(f -> f.dataSequenceNumber() == 1)
         .hasSize(300);
     assertThat(stored(".parquet")).hasSize(360);
-    // Beside the version's manifests and their list, the root of its history has one of each.
-    assertThat(stored(".avro")).hasSize(manifests().size() + 3);
+    // Beside the version's manifests and their list, the root of its history has one of each,
+    // and the guard branch has an empty list.
+    assertThat(engine.table().refs()).containsKey("firth-expiry-guard");
+    assertThat(stored(".avro")).hasSize(manifests().size() + 4);
   }
 
   @Test
