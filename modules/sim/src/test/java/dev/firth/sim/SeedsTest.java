@@ -1,18 +1,18 @@
 package dev.firth.sim;
 
-import java.util.Set;
-import java.util.SortedMap;
-import dev.firth.sim.world.Violation;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.sim.faults.Mishap;
 import dev.firth.sim.faults.Nemesis.Trouble;
+import dev.firth.sim.world.Violation;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Set;
+import java.util.SortedMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,8 +60,7 @@ class SeedsTest {
             "an orphan is collected",
             "write IDs are collected");
 
-    requirePass(FIRST_SEEDS, ALL_SEEDS - FIRST_SEEDS)
-        .print(System.out);
+    requirePass(FIRST_SEEDS, ALL_SEEDS - FIRST_SEEDS).print(System.out);
   }
 
   @Test
@@ -90,7 +89,8 @@ class SeedsTest {
     }
   }
 
-  @ParameterizedTest @ValueSource(longs = {-2, -1, 0, 1, 2, 3, 4, 5, 6, 7})
+  @ParameterizedTest
+  @ValueSource(longs = {-2, -1, 0, 1, 2, 3, 4, 5, 6, 7})
   void aSeedReplaysExactly(long seed) {
     assertThat(trace(seed)).isEqualTo(trace(seed));
     assertThat(Simulation.run(seed, null).fingerprint())
