@@ -1,6 +1,8 @@
 package dev.firth.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +10,7 @@ import dev.firth.rows.BucketRows;
 import dev.firth.rows.EncodedFile;
 import dev.firth.rows.JsonRows;
 import dev.firth.rows.RowSchema;
+import dev.firth.rows.StreamLayout;
 import dev.firth.rows.TextRows;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
@@ -18,6 +21,8 @@ import dev.firth.runtime.api.ApiResponse;
 import dev.firth.store.Store;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Basis;
+import dev.firth.wire.Home;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
@@ -25,6 +30,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +96,34 @@ final class LoneNode {
     BucketRows rows = JsonRows.parse(schema, json(row), false).getFirst();
     return new Share(
         found.ref(), rows.bucket(), id, place, schema.schemaId(), rows.rowCount(), rows.bytes());
+  }
+
+  /** Sends rows as the HTTP server does. With {@code compare=true} its claim is {@code REPEAT}. */
+  Answer post(String table, String id, String rows, Basis.Claim claim) {
+    StreamTable found = loop.await(node.writes().reload(new TableName("fleet", table)));
+    StreamLayout layout = found.layout();
+    RowSchema schema = RowSchema.of(layout, layout.schemaId());
+    List<BucketRows> parts = JsonRows.parse(schema, json(rows), false);
+    BucketRows first = parts.getFirst();
+    boolean spread = parts.size() > 1;
+    ByteBuffer bytes =
+        spread
+            ? requireNonNull(first.order())
+                .join(parts.stream().collect(toMap(BucketRows::bucket, BucketRows::bytes)))
+            : first.bytes();
+    return loop.await(
+        submit(
+            new Share(
+                found.ref(),
+                spread ? Home.of(id, layout.keyText(), layout.buckets()) : first.bucket(),
+                id,
+                Place.ALONE,
+                schema.schemaId(),
+                parts.stream().mapToInt(BucketRows::rowCount).sum(),
+                bytes,
+                false,
+                new Basis(layout.revision(), schema.specId(), claim),
+                spread)));
   }
 
   CompletableFuture<Answer> submit(Share share) {
