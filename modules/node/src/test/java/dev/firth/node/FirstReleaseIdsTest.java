@@ -27,10 +27,10 @@ final class FirstReleaseIdsTest {
     loop.advance(15_000);
   }
 
-  /** A sender joins its shares if one half of the bucket still has the first try's details. */
+  /** Its rows now lie in several buckets, which have each inherited the ID. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void aRepeatThatIsSplitAsBeforeADoublingIsSoughtInTheTable(int doublings) {
+  void aRepeatFromBeforeADoublingIsSoughtInTheTable(int doublings) {
     int bucket = repeat(SampleStore.row(0)).bucket();
     String rows =
         IntStream.range(0, 60)
@@ -47,9 +47,9 @@ final class FirstReleaseIdsTest {
     }
     assertThat(repeat(rows).rowCount()).isLessThan(same.rowCount());
 
-    assertThat(loop.await(node.submit(same)))
+    assertThat(loop.await(node.submit(same.asSpread())))
         .isInstanceOfSatisfying(Answer.Ack.class, ack -> assertThat(ack.duplicate()).isTrue());
-    assertThat(loop.await(node.submit(other)))
+    assertThat(loop.await(node.submit(other.asSpread())))
         .isInstanceOfSatisfying(
             Answer.Refusal.class,
             refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT));

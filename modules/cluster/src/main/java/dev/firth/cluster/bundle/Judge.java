@@ -68,7 +68,7 @@ final class Judge {
     if (stored.size() == pieces.size()) {
       return new Ruling.Duplicate(acks(write, stored, seen));
     }
-    if (!whole) {
+    if (!whole && write.isRepeat) {
       // A client up to release 0.2.0 has left the write in part.
       return outdated
           ? new Ruling.Refuse(table.outdated())
