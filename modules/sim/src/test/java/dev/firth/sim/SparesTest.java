@@ -51,7 +51,8 @@ class SparesTest {
     until(() -> rig.running().stream().allMatch(host -> knowsAll(host, nodes)));
     List<TableName> names = IntStream.range(0, tables).mapToObj(i -> Admin.name("t" + i)).toList();
     Admin admin = new Admin(rig.clients());
-    names.forEach(name -> admin.create(name, buckets, false, false));
+    // A light table that may have one owner is gathered, which would leave no node to stand down.
+    names.forEach(name -> admin.createWithMinOwners(name, buckets, 2));
     until(admin::idle);
     var made = Futures.map(names, n -> rig.clients().api().once(at -> at.writes().table(n)));
     until(made::isDone);
