@@ -5,6 +5,7 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.firth.rows.parquet.GroupSize;
 import dev.firth.rows.parquet.Merge;
 import dev.firth.rows.parquet.StoredFile;
 import io.netty.buffer.ByteBufUtil;
@@ -61,6 +62,16 @@ class FileLayoutTest {
     assertThat(Reference.read(SCHEMA, file, Expressions.alwaysTrue())).isEqualTo(sorted());
     for (int robot = 0; robot < 500; robot += 37) {
       assertThat(readFor("robot-" + robot, file)).hasSizeLessThan(logged.size() / 14);
+    }
+  }
+
+  @Test
+  void theSmallestFlushThatIsNeverMergedHasAKeyInUnderThreePercentOfItsRows() {
+    int writes = (int) Math.ceilDiv(GroupSize.LASTING_FLUSH_BYTES, 2 * 4_000);
+    byte[] file = flush(writes, 4_000, i -> "robot-" + i % 1_000);
+
+    for (int robot = 0; robot < 1_000; robot += 97) {
+      assertThat(readFor("robot-" + robot, file)).hasSizeBetween(1, logged.size() * 3 / 100);
     }
   }
 

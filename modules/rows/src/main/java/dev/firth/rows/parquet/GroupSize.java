@@ -12,13 +12,15 @@ public record GroupSize(long bytes) {
   private static final long LEAST_BYTES_PER_COLUMN = 4 << 10;
 
   /** From this size on, compaction leaves a flush as it is, unless the table asks for more. */
-  public static final long LASTING_FLUSH_BYTES = 16 << 20;
+  public static final long LASTING_FLUSH_BYTES = 8 << 20;
 
   private static final long MOST_BYTES = 4 << 20;
 
   /** A flush is on the write path, so one that will soon be merged gets fewer groups. */
   public static GroupSize ofFlush(long fileBytes, int columns) {
-    return of(fileBytes, fileBytes < LASTING_FLUSH_BYTES ? 16 : 64, 2 * LEAST_BYTES, columns);
+    return fileBytes < LASTING_FLUSH_BYTES
+        ? of(fileBytes, 16, 2 * LEAST_BYTES, columns)
+        : ofMerge(fileBytes, columns);
   }
 
   static GroupSize ofMerge(long fileBytes, int columns) {
