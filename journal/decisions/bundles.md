@@ -34,6 +34,9 @@ On real nodes, with other work on the machine, one run of the burst that had col
 
 All that was offered was taken, with 0.85 cores of protocol work and 98 puts a second.
 
+The other workloads of gateways, once each, are in [performance.md](../../docs/performance.md#gateways). With rounds, `steady` had a median of 0.95 s and `bytes` took 117 of its 250 MB/s.
+`pause` fell from 88 s to 5.9 s, which misses the goal of 5 s.
+
 ## What went wrong on the way
 
 The simulation found these, mostly as writes that were not acknowledged in 15 s. None lost a row.
