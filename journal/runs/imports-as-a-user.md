@@ -33,6 +33,7 @@ The races also killed importers after a random 1.5-3.5 s, which on those cores w
 - A `--replace` that was refused for having no rows stays open, and stops later nights until it is aborted.
 - The `text` of a bad Parquet row shows stored values: a decimal as raw bytes, and a date as a number.
 - A plan that mixes absolute and relative paths is guarded only for the absolute ones, and `s3a://` and `s3://` name different files.
+  Mended later: `new_files` without a `fingerprint` refuses such a plan, and `s3a` and `s3n` count as `s3`. Other plans may use text as labels, so there it is a term in the guarantees.
 
 ## Review of a changed test
 

@@ -148,13 +148,19 @@ final class ImportsApi implements ApiHandler {
     request.check();
     boolean pinned = inputs != null && !inputs.isNull();
     PinnedInputs.Encoded encoded = pinned ? PinnedInputs.encode(inputs, request.parts()) : null;
-    // Relative paths name no files, so a list of them that has grown would be loaded again whole.
-    if (request.newFiles()
-        && request.fingerprint() == null
-        && (encoded == null || SourceFile.inInputs(encoded.bytes()).isEmpty())) {
-      throw new FirthException(
-          ErrorCode.INVALID,
-          "With 'new_files', a plan's inputs must name its files: as URIs, absolute paths, or objects with a 'uri'. For rows that come from no files, give a 'fingerprint' too, or 'append' instead");
+    // Relative paths name no files, so a later plan that lists them would load them again.
+    if (request.newFiles() && request.fingerprint() == null) {
+      if (encoded == null || SourceFile.inInputs(encoded.bytes()).isEmpty()) {
+        throw new FirthException(
+            ErrorCode.INVALID,
+            "With 'new_files', a plan's inputs must name its files: as URIs, absolute paths, or objects with a 'uri'. For rows that come from no files, give a 'fingerprint' too, or 'append' instead");
+      }
+      if (SourceFile.firstOtherText(inputs).orElse(null) instanceof JsonNode other) {
+        throw new FirthException(
+            ErrorCode.INVALID,
+            "With 'new_files', the table must remember each input, but %s is neither a URI nor an absolute path"
+                .formatted(other));
+      }
     }
     return new PlanBody(request, encoded);
   }

@@ -45,6 +45,19 @@ class LoadedFilesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"s3, s3a", "s3a, s3", "s3n, s3a"})
+  void anObjectIsOneFileUnderEachOfItsSchemes(String first, String second) {
+    jobs.create("");
+    jobs.load("first", "'inputs': ['%s://lake/a']".formatted(first), "mon");
+
+    String again = "'inputs': [{'uri': '%s://lake/a'}]".formatted(second);
+    refused(() -> jobs.load("again", again, "mon"), "s3://lake/a");
+    assertThat(ask("'gs://lake/a', '%s://lake/a'".formatted(second)).path("loaded"))
+        .hasToString("[1]");
+    assertThat(jobs.rows()).isOne();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"'inputs': [17]", "'fingerprint': 'night 42'"})
   void aPlanThatNamesNoFilesCountsAsOne(String fields) {
     jobs.create("");
@@ -98,6 +111,14 @@ class LoadedFilesTest {
     refused(() -> jobs.load("b", "'new_files': true", "mon"), "absolute paths");
     jobs.load("c", "'new_files': true, 'fingerprint': 'monday'", "mon");
     assertThat(jobs.rows()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"['/a', 'in/b']", "[{'uri': '/a'}, 'in/b']"})
+  void aPlanForNewFilesMayNotMixInARelativePath(String input) {
+    jobs.create("");
+
+    refused(() -> jobs.load("a", "'new_files': true, 'inputs': [" + input + "]", "mon"), "in/b");
   }
 
   @Test

@@ -23,6 +23,12 @@ import java.util.stream.Stream;
  */
 public record SourceFile(String name, String version) {
   private static final Pattern LOCATION = Pattern.compile("/.+|[a-z][a-z0-9]*://.+");
+  private static final Pattern HADOOP_S3 = Pattern.compile("^s3[an]://");
+
+  /** Hadoop's {@code s3a} and {@code s3n} name the same objects as {@code s3}. */
+  public SourceFile {
+    name = HADOOP_S3.matcher(name).replaceFirst("s3://");
+  }
 
   /** The files that a plan's array of inputs names, each once. It parses one part's at a time. */
   public static List<SourceFile> inInputs(byte[] array) throws IOException {
@@ -34,15 +40,21 @@ public record SourceFile(String name, String version) {
             .readValues(array)) {
       while (inputs.hasNextValue()) {
         JsonNode input = requireNonNullElse(inputs.nextValue(), NullNode.instance);
-        Stream.concat(
-                (input.isArray() ? input.valueStream() : Stream.of(input))
-                    .filter(JsonNode::isTextual),
-                input.findParents("uri").stream())
+        Stream.concat(texts(input), input.findParents("uri").stream())
             .flatMap(value -> of(value).stream())
             .forEach(file -> files.putIfAbsent(file.name(), file));
       }
     }
     return List.copyOf(files.values());
+  }
+
+  /** The first text in a plan's array of inputs that names no file, such as a relative path. */
+  public static Optional<JsonNode> firstOtherText(JsonNode array) {
+    return array.valueStream().flatMap(SourceFile::texts).filter(t -> of(t).isEmpty()).findFirst();
+  }
+
+  private static Stream<JsonNode> texts(JsonNode input) {
+    return (input.isArray() ? input.valueStream() : Stream.of(input)).filter(JsonNode::isTextual);
   }
 
   /** The file that a URI, an absolute path or an object with a {@code uri} names. */
