@@ -86,3 +86,16 @@ No test was found any more for:
 - Other owners' flushing for a rescue that is still being written.
 
 The changes to the tests of the importer, upkeep, the store, Flight and the wire format were not read, but for the names of deleted tests.
+
+## A second reading of changed fault tests
+
+Another model, which had written none of these changes, read those to `sim` and `node` since 07cbf96b, and six older ones since 4b9a68b3. It did not run them.
+
+- Stricter: `soAreTheyForEverySeed` excuses only "P6 15 s". `BundlesAcrossAStepStoriesTest` requires heirs to commit a bundle. The audit also sends a new key under a used ID, and requires `id_reused`.
+- As strict: `IdsBesideDamageStoriesTest`, `OldObjectStoriesTest`, `UnseenDamageStoriesTest`, `RevisionStoriesTest` and `FirstReleaseIdsTest`. Only imports, a record's new field, an ID's home and a share's flag changed.
+- `HandoffStoriesTest` keeps its 4.5 s, but stops at the first change of owner. It no longer sees the bucket return to the dead node within that time, and the story's end begins sooner.
+- Weaker: `SeedsTest` excuses seeds 1474 and 3534, which must still fail with "P6 15 s". That is an open miss. They stop at it, so their rows get no final check. The same goes for the late seeds of `soAreTheyForEverySeed`, whose number has no limit.
+- `EarlierSpreadWritesTest` is new, and covers release 0.3.0's rounds and writes of several buckets. It pins that other keys under such an ID are taken unless the ID's home knows it.
+
+It also tightened two of the checks above. `HistoryModelTest` accepts "thinned out" only if a synthetic snapshot follows the target in place of a version that has gone.
+`LineageChecker` starts again only at an overwrite that adds the rows of a replacing import.

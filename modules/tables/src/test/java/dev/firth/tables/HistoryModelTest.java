@@ -304,6 +304,7 @@ final class HistoryModelTest extends HistoryFixture {
       engine.manageSnapshots().rollbackTo(id).commit();
     } catch (BadRequestException refused) {
       assertThat(refused).hasMessageContaining("thinned out");
+      checkThinnedAfter(cluster.read(), id);
       return;
     }
     rows.clear();
@@ -311,6 +312,22 @@ final class HistoryModelTest extends HistoryFixture {
     assertThat(versions).contains(rows);
     // Whatever was published since is rightly open to be published again.
     staged.retainAll(unpublished.keySet());
+  }
+
+  /** Its child must be a synthetic snapshot, in place of a version that the table no longer has. */
+  private void checkThinnedAfter(BaseTable read, long id) {
+    List<Long> newestFirst = SnapshotUtil.currentAncestorIds(read);
+    assertThat(newestFirst.indexOf(id)).as("the versions after %d", id).isPositive();
+    Snapshot child = read.snapshot(newestFirst.get(newestFirst.indexOf(id) - 1));
+    assertThat(child.summary()).containsKey("firth.synthetic");
+    Set<Long> gone = new HashSet<>(byNumber.keySet());
+    for (Snapshot snapshot : read.snapshots()) {
+      if (!snapshot.summary().containsKey("firth.synthetic")) {
+        gone.remove(snapshot.sequenceNumber());
+      }
+    }
+    long target = read.snapshot(id).sequenceNumber();
+    assertThat(gone).anyMatch(number -> target < number && number <= child.sequenceNumber());
   }
 
   private Set<String> rowsOf(Table read, Snapshot snapshot) {

@@ -21,11 +21,13 @@ final class LineageChecker {
       JsonNode snapshot, Map<Integer, BitSet> appended, Map<Integer, BitSet> rows) {}
 
   private final World world;
+  private final Ledger ledger;
   private final Versions versions;
   private final Map<Long, Read> known = new HashMap<>();
 
-  LineageChecker(World world, Versions versions) {
+  LineageChecker(World world, Ledger ledger, Versions versions) {
     this.world = world;
+    this.ledger = ledger;
     this.versions = versions;
   }
 
@@ -63,7 +65,8 @@ final class LineageChecker {
         known.put(id(snapshot), read);
       }
       if (snapshot.path("summary").path("operation").asText().equals("overwrite")
-          && !synthetic(snapshot)) {
+          && !synthetic(snapshot)
+          && addsAReplacingImport(read, seen.keySet())) {
         // Incremental readers stop at an overwrite, and start again from its rows.
         seen.clear();
         read.rows().forEach((lane, rows) -> seen.put(lane, (BitSet) rows.clone()));
@@ -87,6 +90,13 @@ final class LineageChecker {
       }
       sequence = snapshot.path("sequence-number").asLong();
     }
+  }
+
+  /** An import's rows have a negative lane. */
+  private boolean addsAReplacingImport(Read read, Set<Integer> earlierLanes) {
+    return read.rows().keySet().stream()
+        .anyMatch(
+            lane -> lane < 0 && !earlierLanes.contains(lane) && ledger.bulk(-1 - lane).replaces);
   }
 
   /** An engine's expiry may delete the manifest list that a snapshot had before it changed. */

@@ -34,8 +34,8 @@ final class TableChecker {
     String metadata = "";
     List<JsonNode> checkpointed = List.of();
 
-    Table(World world, Versions reader) {
-      this.lineage = new LineageChecker(world, reader);
+    Table(World world, Ledger ledger, Versions reader) {
+      this.lineage = new LineageChecker(world, ledger, reader);
       this.reader = reader;
     }
   }
@@ -117,7 +117,7 @@ final class TableChecker {
 
   private Table table(UUID uuid) {
     return tables.computeIfAbsent(
-        uuid, _ -> new Table(world, new Versions(world, store, ledger, uuid)));
+        uuid, _ -> new Table(world, ledger, new Versions(world, store, ledger, uuid)));
   }
 
   private void published(HeadView head, UUID uuid, Table table) {
