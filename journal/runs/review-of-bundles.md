@@ -99,3 +99,4 @@ Another model, which had written none of these changes, read those to `sim` and 
 
 It also tightened two of the checks above. `HistoryModelTest` accepts "thinned out" only if a synthetic snapshot follows the target in place of a version that has gone.
 `LineageChecker` starts again only at an overwrite that adds the rows of a replacing import.
+No seed makes such an import: `RacingLoadsStoriesTest` does, and passes. Of the 300 seeds from -50, at 2a928b6e with these checks, 299 passed, and seed -44 missed the 15 s.
