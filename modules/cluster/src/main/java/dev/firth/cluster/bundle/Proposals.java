@@ -48,7 +48,7 @@ final class Proposals {
 
     /** Whether it will add no rows, whatever else its owners find. */
     boolean isUsed() {
-      return findings().anyMatch(finding -> finding.state() == Promise.State.USED);
+      return findings().anyMatch(Promise.Finding::isUsed);
     }
 
     private Stream<Promise.Finding> findings() {

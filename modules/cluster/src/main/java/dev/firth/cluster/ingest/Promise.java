@@ -47,8 +47,13 @@ public record Promise(
       return state != State.UNKNOWN && state != State.USED;
     }
 
+    /** Whether a write under the ID will add no rows. */
+    public boolean isUsed() {
+      return state == State.USED || seen.stream().anyMatch(Seen::coversWholeWrite);
+    }
+
     boolean mayBeLogged() {
-      return isJudged() && seen.stream().noneMatch(Seen::coversWholeWrite);
+      return isJudged() && !isUsed();
     }
   }
 
