@@ -71,8 +71,8 @@ What is left: undecided parts count as debts, so after some seconds the owners s
 Of the 4,550 seeds that had all passed with rounds, five missed a time limit. In one, an owner kept a reservation for a coordinator that was frozen, and so held a version up for 6 s. Reservations of a node that has gone are now dropped.
 
 The other four had two doublings and a failure in a row. A simulated stream writes several keys of one bucket, so after a doubling it needs a bundle, and a cold repeat ahead of it cost another 0.9 s.
-That was enough to miss the short calm between two handoffs. A stream now passes a repeat as soon as its home knows the ID, without waiting for the digest. **Two seeds still miss the 15 s, which is worse than before.**
-In both, the client spends seconds on being told `stale_table` and looking the table up. A coordinator could split such a write instead of refusing it, if the clients learnt the new N from its answer. That was not built.
+That was enough to miss the short calm between two handoffs. A stream now passes a repeat as soon as its home knows the ID, without waiting for the digest. That left two. Passing it also while its other buckets are being asked left one, and three of the first 1,000 seeds with several keys a write.
+**That is worse than before:** with rounds it was none, and one of 1,500. In the two that were traced, the client spends seconds on being told `stale_table` and looking the table up. A coordinator could split such a write instead of refusing it, if the clients learnt the new N from its answer. That was not built.
 
 ### What readers and real clients found
 

@@ -32,7 +32,7 @@ class SeedsTest {
    * An open bug: in these, two doublings and a node's failure follow each other so closely that a
    * write which needs both halves of its bucket misses the 15 s. Other code draws other such seeds.
    */
-  private static final Set<Long> LATE = Set.of(1474L, 3534L);
+  private static final Set<Long> LATE = Set.of(1474L);
 
   @Test
   void seedsPassAndReachWhatTheyAreFor() {
