@@ -7,6 +7,8 @@ The goal was 15% of the table's bytes before upkeep and 3% after, in PyIceberg, 
 
 All figures here are from a machine that others shared, at a load of 40 to 100 on 32 vCPUs. Counts of bytes and requests do not depend on that. CPU times do, so old and new code ran in turns in one process.
 
+The limit of 16 MiB below was later [lowered to 8](../runs/fleet-after-sorted-files.md), after `fleet` was run with it.
+
 ## The order of a flush
 
 The plan was to order by bucket and then key. That was not built, because it cannot work: engines skip a row group by the least and greatest key in it, and a bucket is a hash, so each bucket's keys span nearly the whole range.
