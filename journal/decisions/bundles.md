@@ -37,6 +37,9 @@ All that was offered was taken, with 0.85 cores of protocol work and 98 puts a s
 The other workloads of gateways, once each, are in [performance.md](../../docs/performance.md#gateways). With rounds, `steady` had a median of 0.95 s and `bytes` took 117 of its 250 MB/s.
 `pause` fell from 88 s to 5.9 s, which misses the goal of 5 s.
 
+**At full size it misses.** One run of `fleet-gateways` on 32 cores, with nothing else on them, took 1,338 MB/s and broke the 15 s in 13 tables. The nodes waited for 11 cores while they used 14.9,
+so the machine was full. Protocol threads took 4.0 cores, against about 2.9 in `fleet`, and garbage collection 1.0. The likely cause is that a bundle's rows are copied on the heap and on the loop, but that was not profiled.
+
 ## What went wrong on the way
 
 The simulation found these, mostly as writes that were not acknowledged in 15 s. None lost a row.
