@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Write IDs as sorted runs on the store, with their filters in memory. One for an incarnation. */
 public final class StoredWriteIds implements WriteIds, AutoCloseable {
@@ -24,11 +25,17 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
   /** Digests are seldom read and take more bytes, so they are rewritten less often. */
   private static final int DIGEST_FAN_IN = 8;
 
+  /** An heir's packs begin at least this far apart, and the tables in between share the next. */
+  private static final long EXTENSION_GAP_MS = 40;
+
   /** What a pack holds for one cut. It has one run of digests, or none if that would be empty. */
   private record Added(
       SortedRun run, IdSnapshot.Details details, List<IdSnapshot.Digests> digests) {}
 
   private record Built(String key, byte[] bytes, List<Added> runs) {}
+
+  /** The cuts of several calls of {@link #extend}, which go into one pack. */
+  private record Extension(List<HeldIds.Cut> cuts, CompletableFuture<List<IdSnapshot>> stored) {}
 
   private final Loop loop;
   private final Storage storage;
@@ -41,6 +48,8 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
   private final MergePolicy digestPolicy;
   private final List<HeldIds> held = new ArrayList<>();
   private final NavigableSet<Long> unsettled = new TreeSet<>();
+  private @Nullable Extension nextExtension;
+  private long nextExtensionMs = Long.MIN_VALUE;
   private long packs;
   private boolean closed;
 
@@ -113,7 +122,32 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
   @Override
   public CompletableFuture<List<IdSnapshot>> extend(List<Tail> tails) {
     return loop.compute(() -> tails.stream().map(StoredWriteIds::cut).toList())
-        .thenCompose(cuts -> store(cuts, runs -> snapshots(cuts, runs)));
+        .thenCompose(this::storeTogether);
+  }
+
+  private CompletableFuture<List<IdSnapshot>> storeTogether(List<HeldIds.Cut> cuts) {
+    if (cuts.stream().allMatch(cut -> cut.batches().isEmpty())) {
+      return completedFuture(snapshots(cuts, List.of()));
+    }
+    if (nextExtension == null) {
+      long nowMs = loop.nowMs();
+      if (nowMs >= nextExtensionMs) {
+        return storeExtension(cuts);
+      }
+      List<HeldIds.Cut> all = new ArrayList<>();
+      nextExtension =
+          new Extension(
+              all, loop.sleep(nextExtensionMs - nowMs).thenCompose(_ -> storeExtension(all)));
+    }
+    int from = nextExtension.cuts().size();
+    nextExtension.cuts().addAll(cuts);
+    return nextExtension.stored().thenApply(all -> all.subList(from, from + cuts.size()));
+  }
+
+  private CompletableFuture<List<IdSnapshot>> storeExtension(List<HeldIds.Cut> cuts) {
+    nextExtension = null;
+    nextExtensionMs = loop.nowMs() + EXTENSION_GAP_MS;
+    return store(cuts, runs -> snapshots(cuts, runs));
   }
 
   @Override

@@ -6,12 +6,15 @@ import static java.util.stream.Collectors.toList;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * The puts that are overdue or have failed, and what they say about this node. When its link is
@@ -39,6 +42,9 @@ public final class StuckPuts {
   private final Loop loop;
   private final Map<String, Put> troubled = new LinkedHashMap<>();
 
+  /** The keys of those that have failed. They are few, even when thousands are overdue. */
+  private final Set<String> failedKeys = new HashSet<>();
+
   /** For each kind, when the latest put that has landed was sent. */
   private final Map<String, Long> landedSentMs = new HashMap<>();
 
@@ -52,6 +58,7 @@ public final class StuckPuts {
   /** Forgets the puts that have failed, and have not been tried again for so long. */
   public void forgetFailedAfter(long ms) {
     troubled.values().removeIf(put -> put.failed() && loop.nowMs() - put.notedMs() > ms);
+    failedKeys.retainAll(troubled.keySet());
     landedSentMs.values().removeIf(sentMs -> loop.nowMs() - sentMs > LANDED_KEPT_MS);
   }
 
@@ -155,11 +162,15 @@ public final class StuckPuts {
     long nowMs = loop.nowMs();
     long sinceMs = troubled.get(key) instanceof Put known ? known.sinceMs() : failingSinceMs(key);
     troubled.put(key, new Put(key, sentMs, sinceMs, nowMs, failed));
+    if (failed) {
+      failedKeys.add(key);
+    }
   }
 
   /** Work that fails is tried again under a new key, so a failure passes its age on to the next. */
   private long failingSinceMs(String key) {
-    return troubled.values().stream()
+    return failedKeys.stream()
+        .flatMap(failed -> Stream.ofNullable(troubled.get(failed)))
         .filter(put -> put.failed() && unmatched(put) && kind(put.key()).equals(kind(key)))
         .mapToLong(Put::sinceMs)
         .reduce(loop.nowMs(), Math::min);

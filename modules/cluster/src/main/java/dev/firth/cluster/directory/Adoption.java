@@ -13,7 +13,10 @@ import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.runtime.Futures;
 import dev.firth.store.DamagedException;
 import dev.firth.tables.StreamTable;
+import dev.firth.wire.TableRef;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -27,6 +30,9 @@ final class Adoption {
   private final Context context;
   private final Ingest ingest;
   private final BucketRecords records;
+
+  /** The reads of heads that are about to begin. */
+  private final Map<TableRef, CompletableFuture<Optional<StreamTable>>> nextLoads = new HashMap<>();
 
   Adoption(Context context, Ingest ingest, BucketRecords records) {
     this.context = context;
@@ -103,10 +109,23 @@ final class Adoption {
             });
   }
 
+  /** A table's buckets mostly arrive together, and then share one read that begins after all. */
+  private CompletableFuture<Optional<StreamTable>> loadHead(TableRef table) {
+    return nextLoads.computeIfAbsent(
+        table,
+        _ ->
+            context
+                .loop()
+                .sleep(0)
+                .thenCompose(
+                    _ -> {
+                      nextLoads.remove(table);
+                      return context.streams().loadToOwn(table);
+                    }));
+  }
+
   private CompletableFuture<Void> compare(KnownTable table, Read read) {
-    return context
-        .streams()
-        .loadToOwn(read.table())
+    return loadHead(read.table())
         .thenCompose(
             head -> {
               table.learn(head);

@@ -49,6 +49,9 @@ public final class BucketRecords {
   /** The highest epoch seen under each key. A record is never deleted, and its epoch only rises. */
   private final Map<String, Long> epochs = new HashMap<>();
 
+  /** Marks that were read before a swap, so that the new owner can raise them without a read. */
+  private final Map<String, Marks.Mark> marksSeen = new HashMap<>();
+
   public BucketRecords(Context context) {
     this.context = context;
   }
@@ -92,14 +95,35 @@ public final class BucketRecords {
 
   /** Until an owner's first commit, only its record and this mark show that it may have written. */
   CompletableFuture<Void> markAdopted(Read read) {
-    return mark(read.table(), read.bucket())
+    // A mark that has changed since it was seen loses its swap, and is then read.
+    return takeMarkSeen(read)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> context.storage().marks().read(key(read.table(), read.bucket())))
         .thenCompose(mark -> context.storage().marks().raise(mark, read.record().epoch()))
         .thenCompose(epoch -> atLeast(read, epoch))
         .thenAccept(_ -> {});
   }
 
+  /** The mark as it was before this record's owner raised it, if this node has seen that. */
+  Optional<Marks.Mark> takeMarkSeen(Read read) {
+    return Optional.ofNullable(marksSeen.remove(key(read.table(), read.bucket())))
+        .filter(mark -> mark.counter() < read.record().epoch());
+  }
+
+  void sawMark(Marks.Mark mark) {
+    marksSeen.put(mark.key(), mark);
+  }
+
   private CompletableFuture<Marks.Mark> mark(TableRef table, int bucket) {
-    return context.storage().marks().read(key(table, bucket));
+    return context
+        .storage()
+        .marks()
+        .read(key(table, bucket))
+        .thenApply(
+            mark -> {
+              sawMark(mark);
+              return mark;
+            });
   }
 
   /** The record may have moved on, and its mark with it, since it was read. */

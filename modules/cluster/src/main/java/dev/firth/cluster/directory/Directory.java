@@ -1,6 +1,7 @@
 package dev.firth.cluster.directory;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
@@ -53,13 +54,14 @@ public final class Directory {
   private final BucketRecords records;
   private final Adoption adoption;
   private final OwnerNews news;
+  private final WantedTables wanted;
   private final Offers offers;
   private final Successors successors;
   private final Map<BucketLoad.Key, CompletableFuture<Read>> locating = new HashMap<>();
   private final Map<OwnerNews.Change, CompletableFuture<Void>> adopting = new HashMap<>();
 
   /** What the sealed incarnations that this node is taking over have left. */
-  private final Map<Member, List<TableRecovery>> sealedLogs = new HashMap<>();
+  private final Map<Member, Map<TableRef, TableRecovery>> sealedLogs = new HashMap<>();
 
   private final Map<Member, Set<BucketLoad.Key>> soughtOfSuspects = new HashMap<>();
 
@@ -76,6 +78,7 @@ public final class Directory {
     this.health = health;
     this.records = new BucketRecords(context);
     this.adoption = new Adoption(context, ingest, records);
+    this.wanted = new WantedTables(context, health);
     this.offers = new Offers(context, ingest, health);
     this.successors = new Successors(context, health, offers);
     this.states =
@@ -86,6 +89,7 @@ public final class Directory {
             context,
             ingest,
             health,
+            records,
             read -> tables.find(read.table()).thenCompose(table -> adopt(table, read)));
   }
 
@@ -174,7 +178,7 @@ public final class Directory {
 
   /** Takes note of everything that a sealed incarnation may have written to. */
   public void sealed(Member dead, List<TableRecovery> left) {
-    sealedLogs.put(dead, left);
+    sealedLogs.put(dead, left.stream().collect(toMap(TableRecovery::ref, table -> table)));
     // Those who asked for these are waiting, and would only ask again in their own time.
     for (BucketLoad.Key key : soughtOfSuspects.getOrDefault(dead, Set.of())) {
       if (neverWrote(dead, key.table(), key.number())) {
@@ -187,6 +191,7 @@ public final class Directory {
   public void forgetSealedExcept(Collection<Member> kept) {
     sealedLogs.keySet().retainAll(kept);
     soughtOfSuspects.keySet().retainAll(kept);
+    wanted.forgetExcept(kept);
   }
 
   /** The listener hears of each table in which a bucket is found closed for a doubling. */
@@ -197,6 +202,10 @@ public final class Directory {
   /** The listener hears of each owner that is not retired, and not on the roster as known here. */
   public void onUnlisted(Consumer<Member> listener) {
     unlisted = listener;
+  }
+
+  public WantedTables wanted() {
+    return wanted;
   }
 
   public Offers offers() {
@@ -254,6 +263,7 @@ public final class Directory {
   private boolean noteIfSuspect(Member owner, Read read) {
     boolean suspect = health.suspect(owner);
     if (suspect) {
+      wanted.add(owner, read.table());
       soughtOfSuspects
           .computeIfAbsent(owner, _ -> new LinkedHashSet<>())
           .add(new BucketLoad.Key(read.table(), read.bucket()));
@@ -293,8 +303,8 @@ public final class Directory {
 
   /** No heir will hand on a bucket that was given to a node just as it died. */
   private boolean neverWrote(Member owner, TableRef ref, int bucket) {
-    return sealedLogs.get(owner) instanceof List<TableRecovery> left
-        && left.stream().noneMatch(table -> table.has(ref, bucket));
+    return sealedLogs.get(owner) instanceof Map<TableRef, TableRecovery> left
+        && !(left.get(ref) instanceof TableRecovery table && table.has(ref, bucket));
   }
 
   private CompletableFuture<Read> assign(KnownTable table, Read read) {

@@ -10,6 +10,7 @@ import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.membership.Health;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.store.Marks;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
@@ -45,8 +46,11 @@ public final class OwnerNews {
     }
   }
 
-  /** {@code yours} are the whole records of the buckets that went to the hearer. */
-  record Bulletin(List<Change> changes, List<Read> yours) {}
+  /**
+   * {@code yours} are the whole records of the buckets that went to the hearer, and {@code marks}
+   * their marks as last read.
+   */
+  record Bulletin(List<Change> changes, List<Read> yours, List<Marks.Mark> marks) {}
 
   /** The offsets of a head that covers a sealed log's rows. */
   record Committed(TableRef table, List<Long> offsets) {}
@@ -54,6 +58,7 @@ public final class OwnerNews {
   private final Context context;
   private final Ingest ingest;
   private final Health health;
+  private final BucketRecords records;
   private final Function<Read, CompletableFuture<Void>> adopt;
   private final List<Consumer<Change>> listeners = new ArrayList<>();
 
@@ -61,10 +66,12 @@ public final class OwnerNews {
       Context context,
       Ingest ingest,
       Health health,
+      BucketRecords records,
       Function<Read, CompletableFuture<Void>> adopt) {
     this.ingest = ingest;
     this.context = context;
     this.health = health;
+    this.records = records;
     this.adopt = adopt;
     context
         .peers()
@@ -103,7 +110,9 @@ public final class OwnerNews {
     }
     for (Member hearer : hearers) {
       List<Read> theirs = owned.stream().filter(read -> read.record().ownedBy(hearer)).toList();
-      tell(hearer, new Bulletin(changes, theirs));
+      List<Marks.Mark> marks =
+          theirs.stream().flatMap(read -> records.takeMarkSeen(read).stream()).toList();
+      tell(hearer, new Bulletin(changes, theirs, marks));
     }
   }
 
@@ -143,6 +152,7 @@ public final class OwnerNews {
     if (context.life().over()) {
       return;
     }
+    bulletin.marks().forEach(records::sawMark);
     for (Read read : bulletin.yours()) {
       // It may have been meant for an earlier incarnation at this address.
       if (context.isSelf(read.record().owner())) {

@@ -137,6 +137,11 @@ final class CoHeirs {
     }
   }
 
+  /** Says that these tables are in a queue that is moving, so that no other heir repeats them. */
+  void tellQueued(List<TableRef> tables) {
+    tell(null, List.of(), tables.stream().filter(t -> !failedHere.contains(t)).toList(), List.of());
+  }
+
   /** Says that this heir's long rescue of a table is getting on, at most once a round. */
   void tellAdvanced(TableRef table) {
     long nowMs = context.loop().nowMs();

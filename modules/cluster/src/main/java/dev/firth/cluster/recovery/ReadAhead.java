@@ -3,6 +3,7 @@ package dev.firth.cluster.recovery;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
@@ -263,10 +264,17 @@ final class ReadAhead {
     return Holdings.read(context.storage(), progress.holdings());
   }
 
-  /** The parts of the tables for which this heir comes first. */
+  /** The parts of the tables for which this heir comes first, and which it would begin at once. */
   private Map<TableRef, List<Part>> ours(List<Part> parts) {
     Map<TableRef, List<Part>> byTable = byTable(parts);
-    byTable.keySet().removeIf(table -> others.rank(table) > 0);
+    byTable
+        .keySet()
+        .retainAll(
+            byTable.keySet().stream()
+                .sorted(TableRecovery.byDeadline(parts))
+                .filter(table -> others.rank(table) == 0)
+                .limit(RecoveryQueue.STEPS_AT_ONCE)
+                .collect(toSet()));
     return byTable;
   }
 

@@ -18,6 +18,8 @@ import dev.firth.runtime.Futures;
 import dev.firth.tables.Owners;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.head.Evidence;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,6 +29,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -35,7 +38,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Recovers the tables of a sealed log, each by itself, so that one that fails holds up no other. It
  * stores the table's write IDs and hands its buckets on, and meanwhile commits its rows. The {@link
- * CoHeirs} share the tables out, and each later goes over those that it has not heard are done.
+ * CoHeirs} share the tables out, and each later goes over those that it has not heard are done. A
+ * {@link RecoveryQueue} paces the work.
  */
 final class SealedLog {
   private static final Logger LOG = LoggerFactory.getLogger(SealedLog.class);
@@ -43,12 +47,18 @@ final class SealedLog {
   /** How long a table is left to an heir that has not said that it is at work on it. */
   private static final long UNCLAIMED_TURN_MS = 2 * Timing.ROUND_MS;
 
+  /** How often the other heirs hear that this one's queue is moving. */
+  private static final long QUEUE_WORD_MS = Timing.TURN_MS / 3;
+
   private enum Phase {
     WAITING,
     RUNNING,
     FAILED,
     DONE
   }
+
+  /** A table whose rows are committed. Its buckets may have yet to change hands. */
+  private record Rescued(CompletableFuture<Void> handedOn) {}
 
   private final Takeover.Tools tools;
   private final Context context;
@@ -60,9 +70,12 @@ final class SealedLog {
   private final Map<TableRef, Phase> phases = new LinkedHashMap<>();
   private final CompletableFuture<Map<BucketLoad.Key, Member>> successors;
   private final List<TableRef> untold = new ArrayList<>();
+  private final RecoveryQueue queue;
   private ReadAhead source;
   private ReadAhead.Contents contents;
   private long rereadMs = Long.MIN_VALUE;
+  private long queueWordMs = Long.MIN_VALUE;
+  private boolean rescuedSinceWord;
   private int handingOn;
   private int handedOn;
 
@@ -82,6 +95,7 @@ final class SealedLog {
     this.startMs = startMs;
     this.sealedMs = context.loop().nowMs();
     this.cause = cause;
+    this.queue = new RecoveryQueue(context.loop());
     contents.tables().forEach(table -> phases.put(table.ref(), Phase.WAITING));
     tools.directory().sealed(dead, contents.tables());
     List<BucketLoad> logged = contents.tables().stream().flatMap(TableRecovery::costs).toList();
@@ -110,8 +124,22 @@ final class SealedLog {
     others.tellTables(due.stream().map(TableRecovery::ref).toList(), List.copyOf(untold));
     untold.clear();
     due.forEach(this::start);
+    tools.directory().wanted().listen(dead, queue::want);
+    maybeTellOfQueue();
     source.seekVerdict();
     maybeReadAgain();
+  }
+
+  private void maybeTellOfQueue() {
+    if (queue.isBackedUp() && rescuedSinceWord && context.loop().nowMs() >= queueWordMs) {
+      queueWordMs = context.loop().nowMs() + QUEUE_WORD_MS;
+      rescuedSinceWord = false;
+      others.tellQueued(tablesIn(Phase.RUNNING));
+    }
+  }
+
+  private List<TableRef> tablesIn(Phase phase) {
+    return phases.keySet().stream().filter(table -> phases.get(table) == phase).toList();
   }
 
   private List<TableRecovery> waiting() {
@@ -129,7 +157,7 @@ final class SealedLog {
       return nowMs >= awaitedUntilMs.getAsLong() + rank * UNCLAIMED_TURN_MS;
     }
     // While rescues are slow here the others' are too, and repeating them would slow all.
-    if (tools.rescue().slow()) {
+    if (tools.rescue().slow() || queue.isBackedUp()) {
       return nowMs - startMs >= 2 * Timing.TURN_MS * rank;
     }
     // There is no time to find one heir after another silent, so all that are left go at once.
@@ -170,11 +198,10 @@ final class SealedLog {
 
   private CompletableFuture<Void> anyFailedIsPossible() {
     CompletableFuture<Void> one = new CompletableFuture<>();
-    List<TableRef> failed =
-        phases.keySet().stream().filter(table -> phases.get(table) == Phase.FAILED).toList();
+
     Futures.pipe(
         Futures.each(
-            failed,
+            tablesIn(Phase.FAILED),
             table -> tools.rescue().requirePossible(table).thenRun(() -> one.complete(null))),
         one);
     return one;
@@ -183,7 +210,7 @@ final class SealedLog {
   private void start(TableRecovery table) {
     phases.put(table.ref(), Phase.RUNNING);
     Futures.on(
-        Futures.done().thenCompose(_ -> recover(table)),
+        recoverInTurn(table).whenComplete((_, _) -> queue.ended(table.ref())),
         _ -> {
           untold.add(table.ref());
           phases.put(table.ref(), Phase.DONE);
@@ -203,7 +230,31 @@ final class SealedLog {
         });
   }
 
-  private CompletableFuture<Void> recover(TableRecovery table) {
+  /** The table's first step in the queue ends with its rescue. The handover is a second step. */
+  private CompletableFuture<Void> recoverInTurn(TableRecovery table) {
+    return queue
+        .run(
+            table.ref(),
+            () ->
+                others.recovered(table.ref())
+                    ? completedFuture(new Rescued(Futures.done()))
+                    : recover(table))
+        .thenCompose(
+            rescued -> {
+              rescuedSinceWord = true;
+              return rescued.handedOn();
+            });
+  }
+
+  /** What is still in the queue when the takeover has ended makes no requests. */
+  private void requireUnderWay() {
+    if (context.life().over() || tools.health().retired(dead)) {
+      throw new FirthException(ErrorCode.UNAVAILABLE, "The takeover has ended");
+    }
+  }
+
+  private CompletableFuture<Rescued> recover(TableRecovery table) {
+    requireUnderWay();
     BucketRecords records = tools.directory().records();
     long readMs = context.loop().wallMs();
     return Futures.both(
@@ -213,7 +264,7 @@ final class SealedLog {
             bucket -> records.readMarked(table.ref(), bucket, table.lastEpoch(bucket))),
         (begun, reads) ->
             begun.head().isEmpty()
-                ? close(reads)
+                ? close(reads).thenApply(_ -> new Rescued(Futures.done()))
                 : requireCovered(table, begun.head().get(), reads)
                     .thenCompose(
                         renew -> renew ? recover(table) : recover(table, begun, reads, readMs)));
@@ -236,7 +287,7 @@ final class SealedLog {
   }
 
   /** The records were read after the seal, and no earlier than {@code readMs}. */
-  private CompletableFuture<Void> recover(
+  private CompletableFuture<Rescued> recover(
       TableRecovery table, Rescue.Begun begun, List<Read> reads, long readMs) {
     List<Read> left = stillOwned(reads);
 
@@ -250,16 +301,18 @@ final class SealedLog {
     CompletableFuture<Optional<StreamTable>> rescued =
         tools.rescue().finish(source.log(), table.parts(), begun, records);
     CompletableFuture<List<Read>> handed = handOn(table, left, begun.head().orElseThrow(), rescued);
-    return rescued.thenCompose(
+    return rescued.thenApply(
         head ->
-            head.isEmpty()
-                // The write IDs of a dropped table may be gone, so the handover may have
-                // failed.
-                ? handed.handle((_, _) -> reads).thenCompose(this::close)
-                : handed.thenAccept(
-                    swapped ->
-                        committed(
-                            head.get(), Stream.concat(reads.stream(), swapped.stream()).toList())));
+            new Rescued(
+                head.isEmpty()
+                    // The write IDs of a dropped table may be gone, so the handover may have
+                    // failed.
+                    ? handed.handle((_, _) -> reads).thenCompose(this::close)
+                    : handed.thenAccept(
+                        swapped ->
+                            committed(
+                                head.get(),
+                                Stream.concat(reads.stream(), swapped.stream()).toList()))));
   }
 
   private List<Read> stillOwned(List<Read> reads) {
@@ -296,11 +349,27 @@ final class SealedLog {
    * later row could become visible, and the buckets stay where they are.
    */
   private CompletableFuture<List<Read>> handOn(
-      TableRecovery table, List<Read> left, StreamTable head, CompletableFuture<?> rescued) {
+      TableRecovery table,
+      List<Read> left,
+      StreamTable head,
+      CompletableFuture<Optional<StreamTable>> rescued) {
     if (left.isEmpty()) {
       return completedFuture(List.of());
     }
     handingOn++;
+    return queue
+        .run(table.ref(), () -> swapRecords(table, left, head, rescued))
+        .whenComplete((_, _) -> handoverEnded());
+  }
+
+  private CompletableFuture<List<Read>> swapRecords(
+      TableRecovery table,
+      List<Read> left,
+      StreamTable before,
+      CompletableFuture<Optional<StreamTable>> rescued) {
+    requireUnderWay();
+    StreamTable head =
+        rescued.state() == Future.State.SUCCESS ? rescued.join().orElse(before) : before;
     List<Integer> indexes = IntStream.range(0, left.size()).boxed().toList();
     return Futures.both(
             Futures.done()
@@ -315,8 +384,7 @@ final class SealedLog {
               handedOn += swapped.size();
               tools.directory().news().announce(swapped);
               return swapped;
-            })
-        .whenComplete((_, _) -> handoverEnded());
+            });
   }
 
   private CompletableFuture<Read> handOn(

@@ -1,7 +1,9 @@
 package dev.firth.cluster.recovery;
 
+import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toMap;
 
 import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.checkpoint.Holdings;
@@ -13,9 +15,11 @@ import dev.firth.cluster.log.Tail;
 import dev.firth.cluster.placement.BucketLoad;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.WriteIds;
+import dev.firth.tables.Ticks;
 import dev.firth.tables.head.Evidence;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +42,7 @@ public record TableRecovery(
     List<Holdings.Bucket> held,
     List<Part> parts,
     Map<Integer, List<Entry>> entries) {
+  /** In the order of {@link #byDeadline}. */
   static List<TableRecovery> of(Holdings holdings, List<Part> parts) {
     Map<TableRef, TableRecovery> tables = new LinkedHashMap<>();
     for (Holdings.Table table : holdings.tables()) {
@@ -53,7 +58,24 @@ public record TableRecovery(
         recovery.entries.computeIfAbsent(entry.bucket(), _ -> new ArrayList<>()).add(entry);
       }
     }
-    return List.copyOf(tables.values());
+    return tables.values().stream()
+        .sorted(comparing(TableRecovery::ref, byDeadline(parts)))
+        .toList();
+  }
+
+  /**
+   * Orders a log's tables by their oldest rows that are likely to be uncommitted, without reading
+   * any head. Those are the rows whose flush was not yet due when the log ended.
+   */
+  static Comparator<TableRef> byDeadline(List<Part> parts) {
+    long endMs = parts.stream().mapToLong(Part::loggedWallMs).max().orElse(0);
+    Map<TableRef, Long> oldestMs =
+        parts.stream()
+            .filter(
+                part ->
+                    Ticks.from(part.table(), part.loggedWallMs(), 2) + FlowLimits.FLUSH_MS > endMs)
+            .collect(toMap(Part::table, Part::loggedWallMs, Math::min));
+    return comparing(table -> oldestMs.getOrDefault(table, Long.MAX_VALUE));
   }
 
   /** As {@link #of(Holdings, List)}, for one table, whose parts these are. */
