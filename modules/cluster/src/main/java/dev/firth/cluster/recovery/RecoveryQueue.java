@@ -18,11 +18,11 @@ import java.util.function.Supplier;
  * few tables for which writes are waiting run their steps at once.
  */
 final class RecoveryQueue {
-  /** A step has two or three requests out, so these take half of a thread's connections. */
-  static final int STEPS_AT_ONCE = 192;
+  /** A step has two or three requests out, so these take one thread's connections. */
+  static final int STEPS_AT_ONCE = 384;
 
   /** Fewer, because acknowledged rows come before new writes. */
-  private static final int WANTED_AT_ONCE = STEPS_AT_ONCE / 4;
+  private static final int WANTED_AT_ONCE = STEPS_AT_ONCE / 8;
 
   /** After twice the usual time, a table is waiting for something else, and gives its place up. */
   private static final long PLACE_MS = 2_000;

@@ -12,6 +12,7 @@ import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.Part;
 import dev.firth.cluster.log.Tail;
+import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.placement.BucketLoad;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.WriteIds;
@@ -71,11 +72,15 @@ public record TableRecovery(
     long endMs = parts.stream().mapToLong(Part::loggedWallMs).max().orElse(0);
     Map<TableRef, Long> oldestMs =
         parts.stream()
-            .filter(
-                part ->
-                    Ticks.from(part.table(), part.loggedWallMs(), 2) + FlowLimits.FLUSH_MS > endMs)
+            .filter(part -> committedByMs(part) > endMs)
             .collect(toMap(Part::table, Part::loggedWallMs, Math::min));
     return comparing(table -> oldestMs.getOrDefault(table, Long.MAX_VALUE));
+  }
+
+  /** A part is durable after two slow trips, and committed four after a quiet table's next tick. */
+  private static long committedByMs(Part part) {
+    return Ticks.from(part.table(), part.loggedWallMs() + 2 * Timing.ROUND_MS, 2)
+        + 4 * Timing.ROUND_MS;
   }
 
   /** As {@link #of(Holdings, List)}, for one table, whose parts these are. */

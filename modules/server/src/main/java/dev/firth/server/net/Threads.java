@@ -30,7 +30,7 @@ public final class Threads implements AutoCloseable {
   private final EventLoopGroup streams =
       Transport.newGroup("stream", Math.clamp(CORES / 2, 1, 2), NEW_WORK);
   private final EventLoopGroup forwarded = Transport.newGroup("forwarded", 1, NEW_WORK);
-  private final EventLoopGroup store = Transport.newGroup("store", Math.clamp(CORES / 4, 1, 2));
+  private final EventLoopGroup store = Transport.newGroup("store", Math.clamp(CORES / 2, 1, 2));
   private final ExecutorService compute =
       pool("compute", Math.clamp(CORES / 2, 2, 4), Thread.NORM_PRIORITY);
   private final ExecutorService bulk = pool("bulk", Math.clamp(CORES, 2, 8), FLUSHES);
