@@ -1,7 +1,5 @@
 """A restored table gives its revisions out again, and an open writer must not trust them."""
 
-import contextlib
-
 import pyarrow as pa
 import pytest
 from pyiceberg.types import DoubleType
@@ -29,9 +27,9 @@ def test_a_value_does_not_follow_a_rename_that_was_undone(
     known = writer._table
     known._take({**known.cluster.call("GET", f"{known.path}_undone"), "uuid": known.uuid})
 
-    assert "restore" in str(writer.write({"key": "k", "speed": 1.5}).exception())
+    writer.write({"key": "k", "speed": 1.5})
     writer.wait_visible(writer.write({"key": "k", "speed": 88.5}))
+    writer.close()
 
-    assert [(r["speed"], r["kmh"]) for r in cluster.read(table, 1).to_pylist()] == [(88.5, None)]
-    with contextlib.suppress(firth.FirthError):
-        writer.close()
+    rows = cluster.read(table, 2).sort_by("_offset").to_pylist()
+    assert [(row["speed"], row["kmh"]) for row in rows] == [(1.5, None), (88.5, None)]

@@ -48,21 +48,15 @@ def test_a_backlog_of_them_holds_up_no_good_write(
     assert all("old" in str(write.exception()) for write in misfits)
 
 
-REFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It learns by a refusal")
-
-
-@pytest.mark.parametrize("writes_before", [1, pytest.param(0, marks=REFUSED)])
 def test_a_writer_forgets_a_column_that_a_restore_has_taken_away(
-    cluster: DevCluster, table: str, writes_before: int
+    cluster: DevCluster, table: str
 ) -> None:
     cluster.catalog().create_table(table, SCHEMA, properties={"firth.bucket-key": "key"})
     writer = firth.Client(cluster.url).writer(table)
     before = writer._table.converter
     undone = before.schema.append(pa.field("undone", pa.int64()))
-    writer._table.converter = DictConverter(undone, before.revision + 1)
+    writer._table.converter = DictConverter(undone, before.revision + 1, before.checksum ^ 1)
 
-    failures = [writer.write({"key": "k"}).exception() for _ in range(writes_before + 1)]
-    with contextlib.suppress(firth.FirthError):
-        writer.close()
-
-    assert failures[-1] is None
+    assert writer.write({"key": "k"}).result().parts[0].rows == 1
+    assert writer.schema == before.schema
+    writer.close()

@@ -1,4 +1,3 @@
-import contextlib
 import queue
 import random
 import threading
@@ -187,10 +186,6 @@ class Pipeline:
                 self._convert_again(self._table.converter)
                 return
             self._repeats.compare(refused, self._url, lambda: self._is_wanted(write))
-        elif error.code == "invalid" and write.dicts and not write.misfit:
-            # A restore may have taken columns away, and later dicts must not be given those.
-            with contextlib.suppress(FirthError):
-                self._reload_since(arrived_at)
         if write.duplicate:
             self._acknowledge(write.duplicate)
         else:
@@ -296,8 +291,9 @@ class Pipeline:
             if not self._stream:
                 if time.monotonic() < self._open_at:
                     return
-                form = self._waiting[0].form
-                self._stream = Stream(self._table, self._preferred_node(), form, self._deliver)
+                node = self._preferred_node()
+                self._follow_restore(self._table.converter)
+                self._stream = Stream(self._table, node, self._waiting[0].form, self._deliver)
             if not self._sent:
                 self._heard_at = time.monotonic()
             write = self._waiting[0]
@@ -309,6 +305,12 @@ class Pipeline:
             self._sent.append(self._waiting.popleft())
             self._stream.send(write.id, write.batch, write.form)
         self._granted = 0
+
+    def _follow_restore(self, converter: DictConverter) -> None:
+        """A node ends a stream whose dicts were converted for columns that a restore has undone."""
+        for write in self._waiting:
+            if write.is_undone_in(converter):
+                write.convert_again(converter)
 
     def _preferred_node(self) -> str | None:
         """Any node will pass writes on, so a failed search for the best must not hold them up."""

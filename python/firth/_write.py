@@ -43,8 +43,16 @@ class Write:
         """Whether a refusal with this code may hold only for this conversion of its dicts."""
         return code in ("conflict", "id_reused") and bool(self.dicts) and not self.misfit
 
+    def is_undone_in(self, latest: DictConverter) -> bool:
+        """Whether its dicts were converted for columns that a restore has taken back."""
+        return self._may_differ_in(latest) and self.revision >= latest.revision
+
+    def _may_differ_in(self, converter: DictConverter) -> bool:
+        is_current = (self.revision, self.checksum) == (converter.revision, converter.checksum)
+        return bool(self.dicts) and not self.misfit and not is_current
+
     def convert_again(self, converter: DictConverter) -> None:
-        if not self.dicts or self.misfit or self.revision >= converter.revision:
+        if not self.dicts or not self._may_differ_in(converter):
             return
         try:
             self.batch = converter.convert(self.dicts.rows()).combine_chunks().to_batches()[0]

@@ -65,12 +65,6 @@ final class KnownTable {
     TableLayout before = layout;
     TableLayout fresh = describe(before.table().name(), api);
     requireSame(fresh.table().uuid().toString());
-    if (fresh.buckets() < before.buckets()) {
-      markGone();
-      throw new FirthException(
-          ErrorCode.STALE_TABLE,
-          "The table " + before.table() + " was restored with fewer buckets");
-    }
     grow(fresh.buckets());
     return take(fresh, before);
   }
@@ -125,10 +119,11 @@ final class KnownTable {
   Payload payload(String id, Rows rows, int revision, Basis.Claim claim) {
     TableLayout own = rows.layout();
     Rows.Part all = rows.joined();
-    // After a doubling, rows that were of one bucket may be of two.
-    boolean spread = all.bucket() == Rows.ANY_BUCKETS || own.buckets() < layout.buckets();
+    TableLayout latest = layout;
+    // After a doubling, rows that were of one bucket may be of two. A restore may undo a doubling.
+    boolean spread = all.bucket() == Rows.ANY_BUCKETS || own.buckets() != latest.buckets();
     return new Payload(
-        route(spread ? own.homeOf(id) : all.bucket()),
+        route(spread ? own.homeOf(id) % latest.buckets() : all.bucket()),
         spread ? Payload.SPREAD : own.buckets(),
         own.schemaId(),
         new Basis(revision, Basis.NO_SPEC, claim, own.schemaChecksum()),

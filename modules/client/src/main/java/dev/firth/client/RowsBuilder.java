@@ -47,8 +47,8 @@ public final class RowsBuilder {
     try {
       encoder.add(copy);
     } catch (FirthException misfit) {
-      TableLayout latest = misfit.code().isMisfit() ? first.latest() : first;
-      if (!latest.isAfter(encoder.layout)) {
+      TableLayout latest = misfit.code().isMisfit() ? first.latest() : encoder.layout;
+      if (latest.hasColumnsOf(encoder.layout)) {
         throw misfit;
       }
       RowsEncoder again = RowsEncoder.of(latest, rows);

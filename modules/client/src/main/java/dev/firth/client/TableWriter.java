@@ -1,7 +1,5 @@
 package dev.firth.client;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.net.IoThread;
 import dev.firth.client.stream.Payload;
@@ -225,14 +223,16 @@ public final class TableWriter {
 
     @Override
     public boolean isBehind() {
-      return all.source() != null && table.layout(api).isAfter(tried);
+      TableLayout latest = table.layout(api);
+      return latest.buckets() < tried.buckets()
+          || (all.source() != null && !latest.hasColumnsOf(tried));
     }
 
     @Override
     public @Nullable Payload encodeAgain() {
       tried = table.layout(api);
       try {
-        all = requireNonNull(all.source()).encode(tried);
+        all = all.source() == null ? all : all.source().encode(tried);
         misfit = null;
         return payload();
       } catch (FirthException e) {

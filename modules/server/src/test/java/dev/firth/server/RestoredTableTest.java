@@ -2,23 +2,26 @@ package dev.firth.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
+import dev.firth.client.WriteResult;
 import dev.firth.wire.Answer;
 import dev.firth.wire.FirthException;
-import dev.firth.wire.Place;
-import dev.firth.wire.Share;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client stays open while a restore undoes changes that it has seen, each to a table. */
 @Timeout(120)
@@ -30,28 +33,41 @@ final class RestoredTableTest {
 
   private static TestCluster cluster;
   private static FirthClient client;
+  private static Rows withSpeed;
   private static Rows encoded;
+  private static Rows ahead;
+  private static Rows inSecondBucket;
 
   @BeforeAll
   static void restore() throws Exception {
     cluster = new TestCluster(1, null);
     List<String> widened = List.of("values", "encoded", "ahead");
-    List<String> all = List.of("values", "encoded", "ahead", "doubled");
+    List<String> doubled = List.of("doubled", "home0", "home1", "large");
+    List<String> all = Stream.concat(widened.stream(), doubled.stream()).toList();
     all.forEach(name -> cluster.createTable("t." + name, 1));
     Map<String, byte[]> backup = cluster.backup();
     for (String name : widened) {
       cluster.addColumn("t", name, "speed");
     }
-    cluster.sendAsNode(
-        "POST",
-        "/iceberg/v1/namespaces/t/tables/doubled",
-        """
+    for (String name : doubled) {
+      cluster.sendAsNode(
+          "POST",
+          "/iceberg/v1/namespaces/t/tables/" + name,
+          """
         {"requirements": [],
          "updates": [{"action": "set-properties", "updates": {"firth.buckets": "2"}}]}""");
+    }
     client = cluster.client(0, null);
     all.forEach(name -> client.table("t." + name));
-    Rows rows = client.table("t.encoded").encode(WITH_SPEED);
-    encoded = Rows.encoded(rows.layout(), rows.parts());
+    withSpeed = client.table("t.values").encode(WITH_SPEED);
+    encoded = withoutValues(client.table("t.encoded").encode(WITH_SPEED));
+    ahead = client.table("t.ahead").encode(OF_MANY_ROBOTS);
+    inSecondBucket =
+        OF_MANY_ROBOTS.stream()
+            .map(row -> withoutValues(client.table("t.doubled").encode(List.of(row))))
+            .filter(rows -> rows.parts().getFirst().bucket() == 1)
+            .findFirst()
+            .orElseThrow();
 
     cluster.restore(backup);
     cluster.addColumn("t", "values", "battery");
@@ -72,11 +88,11 @@ final class RestoredTableTest {
   void noValueGoesToAnotherColumnThatHasTheSameNumbers() throws Exception {
     TableWriter writer = client.table("t.values");
 
-    assertThatThrownBy(() -> writer.write("w:1", WITH_SPEED).join())
-        .hasRootCauseInstanceOf(FirthException.class);
+    assertThatThrownBy(() -> writer.write("w:1", withSpeed).join())
+        .hasRootCauseInstanceOf(FirthException.class)
+        .hasMessageContaining("speed");
 
     assertThat(writer.written("r", List.of("w:1"))).containsExactly(false);
-    await(() -> writer.layout().columns().contains("battery"));
     writer.write(List.of(Map.of("robot", "r", "battery", "full"))).join();
   }
 
@@ -87,47 +103,50 @@ final class RestoredTableTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Java clients up to 0.2.0 name a schema only by its ID, which was given out again",
-      withExceptions = AssertionError.class)
-  void norOneInAShareWithoutAChecksum() throws Exception {
-    Rows.Part part = encoded.parts().getFirst();
-    Share share =
-        new Share(
-            encoded.layout().table(),
-            part.bucket(),
-            "old:1",
-            Place.ALONE,
-            encoded.layout().schemaId(),
-            part.rowCount(),
-            part.bytes());
-
-    assertThat(BareShares.send(cluster, share)).isInstanceOf(Answer.Refusal.class);
-  }
-
-  @Test
-  void aWriterGoesBackToTheEarlierColumns() throws Exception {
+  void rowsThatFitTheEarlierColumnsAreWritten() {
     TableWriter writer = client.table("t.ahead");
-    Rows rows = writer.encode(OF_MANY_ROBOTS);
 
-    assertThatThrownBy(writer.write(rows)::join).hasMessageContaining("after a restore");
+    assertAllNew(writer.write(ahead).join(), OF_MANY_ROBOTS.size());
+    assertThat(writer.layout().columns()).doesNotContain("speed");
+  }
 
-    await(() -> !writer.layout().columns().contains("speed"));
-    writer.write(OF_MANY_ROBOTS).join();
+  /** A write of many keys goes to its ID's home, which is a bucket that may no longer exist. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void rowsOfManyKeysGoToTheEarlierBuckets(int home) {
+    TableWriter writer = client.table("t.home" + home);
+
+    assertAllNew(writer.write("w@" + home + ":1", OF_MANY_ROBOTS).join(), OF_MANY_ROBOTS.size());
   }
 
   @Test
-  void aNewWriterHasTheEarlierBuckets() throws Exception {
-    assertThatThrownBy(client.table("t.doubled").write(OF_MANY_ROBOTS)::join)
-        .hasRootCauseInstanceOf(FirthException.class);
+  void encodedRowsOfABucketThatIsGoneAreWrittenInOrder() {
+    TableWriter writer = client.table("t.doubled");
 
-    await(() -> client.table("t.doubled").layout().buckets() == 1);
-    assertThat(client.table("t.doubled").write(OF_MANY_ROBOTS).join().duplicateRows()).isZero();
+    List<CompletableFuture<WriteResult>> writes =
+        IntStream.range(0, 20).mapToObj(_ -> writer.write(inSecondBucket)).toList();
+
+    assertThat(writes.stream().map(write -> write.join().parts().getFirst().offset()))
+        .containsExactlyElementsOf(LongStream.range(0, 20).boxed().toList());
+    assertThat(writer.layout().buckets()).isEqualTo(1);
   }
 
-  private static void await(BooleanSupplier condition) throws InterruptedException {
-    while (!condition.getAsBoolean()) {
-      Thread.sleep(20);
-    }
+  /** So large a write is sent only once its bucket has granted room. */
+  @Test
+  void soIsAWriteThatFirstAsksForRoom() {
+    List<Map<String, String>> large = List.of(Map.of("robot", "r".repeat(4 << 20)));
+    List<Object> rows = Stream.<Object>concat(large.stream(), OF_MANY_ROBOTS.stream()).toList();
+
+    assertAllNew(client.table("t.large").write("w@1:1", rows).join(), rows.size());
+  }
+
+  private static void assertAllNew(WriteResult result, int rows) {
+    assertThat(result.parts())
+        .extracting(Answer.Ack::bucket, Answer.Ack::offset, Answer.Ack::rows, Answer.Ack::duplicate)
+        .containsExactly(tuple(0, 0L, rows, false));
+  }
+
+  private static Rows withoutValues(Rows rows) {
+    return Rows.encoded(rows.layout(), rows.parts());
   }
 }

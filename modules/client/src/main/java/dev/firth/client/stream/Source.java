@@ -8,9 +8,7 @@ public interface Source {
   /** Has the table looked up again in the background. False if it is known to be gone. */
   boolean refresh();
 
-  /**
-   * Whether the write's values are kept, and a revision is known that they have not been tried in.
-   */
+  /** Whether {@link #encodeAgain} would now give another revision of the rows, or another route. */
   boolean isBehind();
 
   /** The values in the latest revision that is known, or null if they do not fit it. */

@@ -146,8 +146,8 @@ final class Conversions {
         && outdated() == null
         && checksum != target.compiled().checksum(target.schema().schemaId())) {
       throw new FirthException(
-          ErrorCode.INVALID,
-          "The rows are for columns that %s does not have, as after a restore. Write them again"
+          isFinal ? ErrorCode.INVALID : ErrorCode.STALE_REVISION,
+          "The rows are for columns that %s does not have, as after a restore"
               .formatted(target.table().ref()));
     }
   }

@@ -120,7 +120,8 @@ final class Admission {
 
   private void checkAndSubmit(Ask ask, int buckets, int tag) {
     if (ask.bucket() >= buckets) {
-      throw new FirthException(ErrorCode.INVALID, ask.table() + " has no bucket " + ask.bucket());
+      throw new FirthException(
+          ErrorCode.STALE_REVISION, ask.table() + " has no bucket " + ask.bucket());
     }
     server.relay.submit(ask, forwarded, answers, tag, null);
   }

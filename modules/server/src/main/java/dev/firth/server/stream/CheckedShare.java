@@ -63,8 +63,10 @@ record CheckedShare(Share share, RowSchema schema, @Nullable FirthException ifNe
     if (!canCheck(share, target)
         || sent.schemaChecksum() != target.compiled().checksum(share.schemaId())
         || (forCurrent && share.schemaId() != target.schema().schemaId())) {
+      // A sender that names a revision can encode its values again, and any can change the bucket.
+      boolean curable = sent.revision() != 0 || share.bucket() >= target.table().layout().buckets();
       throw new FirthException(
-          ErrorCode.CONFLICT,
+          curable ? ErrorCode.STALE_REVISION : ErrorCode.CONFLICT,
           ("The rows are for columns or buckets that %s does not have, as after a restore."
                   + " Look the table up, and write them again")
               .formatted(target.table().ref()));

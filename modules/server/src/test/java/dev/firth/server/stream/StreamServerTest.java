@@ -253,7 +253,7 @@ class StreamServerTest extends StreamFixture {
     loop.advance(RELOAD_MS);
 
     assertThat(answers(channel))
-        .isEqualTo(Map.of(1, "grant", 2, "invalid", 3, "invalid", 4, "stale_table"));
+        .isEqualTo(Map.of(1, "grant", 2, "stale_revision", 3, "invalid", 4, "stale_table"));
     assertThat(answers(other)).isEqualTo(Map.of(1, "forbidden"));
   }
 
