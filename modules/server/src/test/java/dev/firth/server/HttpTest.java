@@ -176,7 +176,7 @@ class HttpTest {
     assertThat(cluster.write(0, table, "x".repeat(257), body).status()).isEqualTo(413);
     assertThat(cluster.write(0, table, "w:1", body, "Content-Type", "text/csv").status())
         .isEqualTo(415);
-    assertThat(cluster.write(0, table, "w:1", body, "Content-Encoding", "gzip").status())
+    assertThat(cluster.write(0, table, "w:1", body, "Content-Encoding", "br").status())
         .isEqualTo(415);
     assertThat(cluster.send(0, "POST", "/api/tables/" + table + "/writes", body).text())
         .contains("Idempotency-Key");

@@ -55,6 +55,12 @@ public final class Frames {
   public static final byte GRANTED_SPREAD_SHARE = 13;
   public static final byte SPREAD_ASK = 14;
 
+  /** Holds {@link #GZIP} or {@link #ZSTD}, and then a share's frame, compressed. */
+  public static final byte COMPRESSED = 15;
+
+  public static final byte GZIP = 1;
+  public static final byte ZSTD = 2;
+
   /**
    * Clients up to 0.3.0 add this to a share's type, and a count: the least of N, N/2, N/4 and so on
    * under which no other share of the write would be in its bucket.
@@ -138,7 +144,7 @@ public final class Frames {
 
   /** Whether a sender may send a frame of this type. */
   public static boolean isForNode(byte type) {
-    return isShare(type) || isAsk(type) || type == PING;
+    return isShare(type) || isAsk(type) || type == PING || type == COMPRESSED;
   }
 
   public static boolean isAsk(byte type) {

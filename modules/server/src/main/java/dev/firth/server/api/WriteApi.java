@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.firth.rows.ArrowRows;
 import dev.firth.rows.BucketRows;
+import dev.firth.rows.Compression;
 import dev.firth.rows.JsonRows;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.text.FloatTies;
@@ -19,9 +20,11 @@ import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Receipt;
 import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Write;
+import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Limits;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
@@ -100,10 +103,24 @@ public final class WriteApi implements Router.Upload {
   private CompletableFuture<ApiResponse> write(
       ApiRequest request, Caller caller, Executor io, boolean granted) {
     String id = idOf(request.headers().get(ID_HEADER));
+    BodyBudget.Claim memory = intake.budget().open();
     return Futures.done()
-        .thenCompose(_ -> new Attempt(request, id, caller, io, granted).run())
+        .thenCompose(_ -> bodyOf(request, memory, io))
+        .thenCompose(body -> new Attempt(request, body, id, caller, io, granted).run())
+        .whenComplete((_, _) -> memory.release())
         .exceptionally(error -> Receipt.refused(id, Refusals.of(error)))
         .thenApply(receipt -> ApiResponse.json(receipt.httpStatus(), receipt));
+  }
+
+  private CompletableFuture<byte[]> bodyOf(
+      ApiRequest request, BodyBudget.Claim memory, Executor io) {
+    Compression compression =
+        Compression.ofContentEncoding(request.headers().getOrDefault("content-encoding", ""));
+    return compression == null
+        ? CompletableFuture.completedFuture(request.body())
+        : intake
+            .expand(compression, ByteBuffer.wrap(request.body()), Limits.WRITE_BYTES, memory)
+            .whenCompleteAsync((_, _) -> {}, io);
   }
 
   private static boolean isComparison(ApiRequest request) {
@@ -143,6 +160,7 @@ public final class WriteApi implements Router.Upload {
     private final String id;
     private final Caller caller;
     private final byte[] body;
+    private final int sentBytes;
     private final BiFunction<RowSchema, byte[], List<BucketRows>> parser;
     private final Executor io;
     private final boolean granted;
@@ -153,7 +171,8 @@ public final class WriteApi implements Router.Upload {
     /** Whether the rows are only to be compared with those that the table has under the ID. */
     private final boolean compareOnly;
 
-    Attempt(ApiRequest request, String id, Caller caller, Executor io, boolean granted) {
+    Attempt(
+        ApiRequest request, byte[] body, String id, Caller caller, Executor io, boolean granted) {
       this.granted = granted;
       this.id = id;
       this.caller = caller;
@@ -162,7 +181,8 @@ public final class WriteApi implements Router.Upload {
       uuid = request.query().get("tableUuid");
       compareOnly = isComparison(request);
       abandoned = request.abandoned();
-      body = request.body();
+      this.body = body;
+      sentBytes = request.body().length;
       parser = parserFor(request);
       isJson =
           request
@@ -279,7 +299,7 @@ public final class WriteApi implements Router.Upload {
         return CompletableFuture.completedFuture(Receipt.empty(id));
       }
       Share share = write.share(Place.ALONE);
-      Destination destination = Destination.of(share, body.length);
+      Destination destination = Destination.of(share, sentBytes);
       return intake
           .submit(granted ? share.asGranted() : share, io)
           .thenApply(

@@ -3,14 +3,18 @@ package dev.firth.server.flight;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
+import dev.firth.rows.Compression;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
+import io.grpc.Decompressor;
+import io.grpc.DecompressorRegistry;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -26,6 +30,11 @@ final class FlightMessages {
           .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
           .setFullMethodName("arrow.flight.protocol.FlightService/DoPut")
           .build();
+
+  static final DecompressorRegistry DECOMPRESSORS =
+      DecompressorRegistry.emptyInstance()
+          .with(new Marker(Compression.GZIP), true)
+          .with(new Marker(Compression.ZSTD), true);
 
   private static final ByteBuffer NONE = ByteBuffer.allocate(0);
   private static final int DATA_DESCRIPTOR = 1 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
@@ -112,6 +121,22 @@ final class FlightMessages {
     return new FirthException(ErrorCode.INVALID, "Malformed " + type + ": " + cause.getMessage());
   }
 
+  /**
+   * Only puts the compression's code before a message. {@link PutStream} expands it, within the
+   * node's memory for bodies, which gRPC knows nothing of.
+   */
+  private record Marker(Compression compression) implements Decompressor {
+    @Override
+    public String getMessageEncoding() {
+      return compression.text();
+    }
+
+    @Override
+    public InputStream decompress(InputStream in) {
+      return new SequenceInputStream(new ByteArrayInputStream(new byte[] {compression.code()}), in);
+    }
+  }
+
   private static final class RawBytes implements MethodDescriptor.Marshaller<byte[]> {
     @Override
     public InputStream stream(byte[] message) {
@@ -121,7 +146,10 @@ final class FlightMessages {
     @Override
     public byte[] parse(InputStream in) {
       try {
-        byte[] message = new byte[((KnownLength) in).available()];
+        if (!(in instanceof KnownLength known)) {
+          return in.readAllBytes();
+        }
+        byte[] message = new byte[known.available()];
         in.readNBytes(message, 0, message.length);
         return message;
       } catch (IOException e) {

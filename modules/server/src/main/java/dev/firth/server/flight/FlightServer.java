@@ -12,7 +12,6 @@ import dev.firth.server.net.Upgrade;
 import dev.firth.store.http.Transport;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
-import io.grpc.DecompressorRegistry;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
@@ -80,7 +79,7 @@ public final class FlightServer {
             .protocolNegotiator(negotiator(tls))
             .withOption(ChannelOption.SO_BACKLOG, BACKLOG)
             .directExecutor()
-            .decompressorRegistry(DecompressorRegistry.emptyInstance())
+            .decompressorRegistry(FlightMessages.DECOMPRESSORS)
             .flowControlWindow(WINDOW_BYTES)
             .maxInboundMessageSize(MESSAGE_BYTES)
             .maxInboundMetadataSize(32 << 10)

@@ -22,6 +22,7 @@ final class Inbox {
   private long finishedBytes;
   private long lookedUpAfterBytes;
   private long keptBytes;
+  private long expandedBytes;
   private long convertedBytes;
   private long heldBytes;
   private long heldOfBegunBytes;
@@ -86,6 +87,12 @@ final class Inbox {
     claim.awaitClient(false);
   }
 
+  /** Notes that the message that was begun has been decompressed, to this size. */
+  void expanded(int bytes) {
+    expandedBytes = bytes;
+    charge();
+  }
+
   /** Notes that the message that was begun must wait for a grant, with its rows of this size. */
   void awaitRoom(long rowBytes) {
     awaitsRoom = true;
@@ -97,6 +104,7 @@ final class Inbox {
     waitingBytes -= PREFIX_BYTES + messageBytes;
     finishedBytes += PREFIX_BYTES + messageBytes;
     awaitsRoom = false;
+    expandedBytes = 0;
     convertedBytes = 0;
     heldOfBegunBytes = 0;
     charge();
@@ -143,7 +151,7 @@ final class Inbox {
       try {
         // The message that was begun is still among the waiting bytes, and counts only once.
         long unfinished = Math.max(waitingBytes, Math.max(convertedBytes, heldOfBegunBytes));
-        claim.resize(unfinished + keptBytes + heldBytes - heldOfBegunBytes);
+        claim.resize(unfinished + expandedBytes + keptBytes + heldBytes - heldOfBegunBytes);
       } catch (FirthException full) {
         results.abort(full);
       }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.firth.rows.Compression;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.auth.Caller;
@@ -12,6 +13,7 @@ import dev.firth.server.ingest.Destination;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Receipt;
 import dev.firth.server.ingest.Write;
+import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
@@ -72,12 +74,37 @@ final class PutStream extends ServerCall.Listener<byte[]> {
     }
     results.beginMessage();
     inbox.begun();
-    messageBytes = message.length;
+    Compression compression = message.length == 0 ? null : Compression.withCode(message[0]);
+    // Over gRPC, the code is not among the bytes that arrived.
+    messageBytes = message.length - (compression != null && notes == null ? 1 : 0);
+    if (compression != null) {
+      expand(compression, ByteBuffer.wrap(message, 1, message.length - 1));
+    } else {
+      take(message);
+    }
+  }
+
+  private void take(byte[] message) {
     try {
       take(FlightMessages.data(message));
     } catch (RuntimeException e) {
       fail(e);
     }
+  }
+
+  private void expand(Compression compression, ByteBuffer compressed) {
+    BodyBudget.Claim memory = intake.budget().open();
+    then(
+        intake
+            .expand(compression, compressed, FlightServer.MESSAGE_BYTES, memory)
+            .whenCompleteAsync(
+                (message, _) -> {
+                  memory.release();
+                  inbox.expanded(message == null ? 0 : message.length);
+                },
+                home),
+        this::take,
+        this::fail);
   }
 
   private void take(Data data) {

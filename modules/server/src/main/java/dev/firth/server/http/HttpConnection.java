@@ -142,8 +142,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       throw Connections.full();
     }
     Caller caller = route.needsToken() ? gate.identify(authorization) : Caller.NOBODY;
-    if (!headers.get(HttpHeaderNames.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
-      throw new FirthException(ErrorCode.UNSUPPORTED_MEDIA_TYPE, "A body cannot be compressed");
+    if (!(route.endpoint() instanceof Router.Upload)
+        && !headers
+            .get(HttpHeaderNames.CONTENT_ENCODING, "identity")
+            .equalsIgnoreCase("identity")) {
+      throw new FirthException(
+          ErrorCode.UNSUPPORTED_MEDIA_TYPE, "Only a write's body can be compressed");
     }
     long length =
         HttpUtil.isTransferEncodingChunked(head) ? -1 : HttpUtil.getContentLength(head, 0L);

@@ -3,6 +3,7 @@ package dev.firth.server.ingest;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.Writes;
+import dev.firth.rows.Compression;
 import dev.firth.rows.format.Swelling;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
@@ -12,6 +13,7 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
 import dev.firth.wire.Limits;
 import dev.firth.wire.Request;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -82,6 +84,12 @@ public final class Intake {
     return bodyBytes <= INLINE_BYTES
         ? Futures.callOn(Runnable::run, counted).whenComplete((_, _) -> excess.release())
         : Futures.callOn(this::parse, counted).whenCompleteAsync((_, _) -> excess.release(), io);
+  }
+
+  /** Decompresses on a pool, where the future completes. The claim grows to the result's size. */
+  public CompletableFuture<byte[]> expand(
+      Compression compression, ByteBuffer compressed, int limit, BodyBudget.Claim memory) {
+    return Futures.callOn(this::parse, () -> compression.expand(compressed, limit, memory::resize));
   }
 
   private Turn newTurn() {

@@ -1,10 +1,12 @@
 package dev.firth.server.stream;
 
+import dev.firth.rows.Compression;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Timeouts;
@@ -28,6 +30,9 @@ final class StreamConnection implements Link.Reader {
 
   /** A client that has sent this many frames in one turn lets the thread's others be read first. */
   private static final int FRAMES_PER_TURN = 2_048;
+
+  /** Decompressing this much counts as one of those frames. */
+  private static final int EXPANDED_BYTES_PER_FRAME = 4 << 10;
 
   final Answers answers;
 
@@ -122,7 +127,7 @@ final class StreamConnection implements Link.Reader {
       partial = null;
       serve(frameAt(frame.bytes(), frame.bytes().readableBytes()), frame.refusal());
       server.relay.count(frame.bytes().writerIndex());
-      server.relay.release(frame.bytes().retain());
+      server.relay.release(frame.bytes().retain()::release);
       frame.release();
     }
   }
@@ -139,10 +144,40 @@ final class StreamConnection implements Link.Reader {
         case Frames.PING -> ping(tag);
         case Frames.ASK, Frames.SPREAD_ASK ->
             admission.admit(Frames.getAsk(frame, server.tables), tag);
+        case Frames.COMPRESSED -> admitCompressed(frame, tag);
         default -> admission.admit(Frames.getShare(frame, server.tables), tag);
       }
     } catch (RuntimeException e) {
       answers.send(tag, Refusals.answer(e));
+    }
+  }
+
+  private void admitCompressed(ByteBuffer frame, int tag) {
+    Compression compression =
+        frame.position(Frames.MIN_BYTES).hasRemaining() ? Compression.withCode(frame.get()) : null;
+    if (compression == null) {
+      throw new FirthException(
+          ErrorCode.INVALID, "A compressed frame must name gzip (1) or zstd (2)");
+    }
+    BodyBudget.Claim memory = server.budget.open();
+    try {
+      byte[] share =
+          compression.expand(
+              frame,
+              Frames.MAX_BYTES,
+              bytes -> {
+                turnFrames += (int) (bytes / EXPANDED_BYTES_PER_FRAME);
+                memory.resize(bytes);
+              });
+      if (share.length < Frames.MIN_BYTES || !Frames.isShare(share[0])) {
+        throw new FirthException(ErrorCode.INVALID, "A compressed frame must hold one share");
+      }
+      admission.admit(Frames.getShare(ByteBuffer.wrap(share), server.tables), tag);
+      server.relay.release(memory::release);
+      server.relay.count(share.length);
+    } catch (RuntimeException e) {
+      memory.release();
+      throw e;
     }
   }
 

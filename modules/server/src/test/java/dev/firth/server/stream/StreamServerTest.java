@@ -2,6 +2,7 @@ package dev.firth.server.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.runtime.api.Access;
 import dev.firth.server.auth.Caller;
@@ -15,6 +16,7 @@ import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
 import dev.firth.wire.Timeouts;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -50,6 +52,29 @@ class StreamServerTest extends StreamFixture {
     assertThat(submitted).isEqualTo(ids);
     assertThat(answers(channel).values()).hasSize(500).containsOnly("ack");
     assertThat(budget.used()).isZero();
+  }
+
+  @Test
+  void compressedSharesAreTakenWithinTheBudget() {
+    send(channel, compressed(1, frame(1, share("w:1"))));
+    send(channel, compressed(2, frame(2, share(TABLE, "w:2", 0, "k".repeat(2 << 20)))));
+    send(channel, compressed(3, compressed(3, frame(3, share("w:3")))));
+    send(channel, compressed(4, frame(4, share("w:4"))));
+
+    assertThat(answers(channel))
+        .isEqualTo(Map.of(1, "ack", 2, "overloaded", 3, "invalid", 4, "ack"));
+    assertThat(submitted).containsExactly("w:1", "w:4");
+    assertThat(budget.used()).isZero();
+  }
+
+  private static ByteBuf compressed(int tag, ByteBuf frame) {
+    byte[] packed = Zstd.compress(ByteBufUtil.getBytes(frame.skipBytes(Frames.LENGTH_BYTES)));
+    return Unpooled.directBuffer()
+        .writeInt(Frames.MIN_BYTES + 1 + packed.length)
+        .writeByte(Frames.COMPRESSED)
+        .writeInt(tag)
+        .writeByte(Frames.ZSTD)
+        .writeBytes(packed);
   }
 
   @Test

@@ -1,0 +1,103 @@
+package dev.firth.rows;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.github.luben.zstd.RecyclingBufferPool;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Frames;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.function.LongConsumer;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** The ways in which a sender may compress a write. */
+public enum Compression {
+  GZIP(Frames.GZIP),
+  ZSTD(Frames.ZSTD);
+
+  private static final int LEAST_BYTES = 4 << 10;
+
+  private final byte code;
+
+  Compression(byte code) {
+    this.code = code;
+  }
+
+  /** The one that a frame or a message names by its first byte, if any. */
+  public static @Nullable Compression withCode(byte code) {
+    return code == GZIP.code ? GZIP : code == ZSTD.code ? ZSTD : null;
+  }
+
+  /** The one that an HTTP Content-Encoding names, or null for none. */
+  public static @Nullable Compression ofContentEncoding(String header) {
+    return switch (header.strip().toLowerCase(Locale.ROOT)) {
+      case "", "identity" -> null;
+      case "gzip", "x-gzip" -> GZIP;
+      case "zstd" -> ZSTD;
+      default ->
+          throw new FirthException(
+              ErrorCode.UNSUPPORTED_MEDIA_TYPE, "The Content-Encoding must be gzip, zstd or none");
+    };
+  }
+
+  public byte code() {
+    return code;
+  }
+
+  /** Its name in HTTP and gRPC. */
+  public String text() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /**
+   * Decompresses all of the bytes. Throws INVALID if they are damaged or cut short, and TOO_LARGE
+   * as soon as they expand past the limit.
+   *
+   * @param reserve is told the size of each buffer before it is allocated, and may throw
+   */
+  public byte[] expand(ByteBuffer compressed, int limit, LongConsumer reserve) {
+    long capacity = Math.max(LEAST_BYTES, 4L * compressed.remaining());
+    byte[] bytes = new byte[0];
+    int size = 0;
+    try (InputStream in = open(new ByteBufInputStream(Unpooled.wrappedBuffer(compressed)))) {
+      for (; size == bytes.length; capacity *= 2) {
+        if (size > limit) {
+          throw new FirthException(
+              ErrorCode.TOO_LARGE,
+              "The %s data expands to more than %d bytes".formatted(text(), limit));
+        }
+        int next = capacity >= limit ? limit + 1 : (int) capacity;
+        reserve.accept(next);
+        bytes = Arrays.copyOf(bytes, next);
+        size += in.readNBytes(bytes, size, next - size);
+      }
+    } catch (IOException e) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "The %s data is damaged: %s"
+              .formatted(text(), requireNonNullElse(e.getMessage(), "it is cut short")));
+    }
+    reserve.accept(size);
+    return Arrays.copyOf(bytes, size);
+  }
+
+  private InputStream open(InputStream in) throws IOException {
+    return switch (this) {
+      // The JDK's reader silently ends at a later member whose header is damaged.
+      case GZIP ->
+          GzipCompressorInputStream.builder()
+              .setInputStream(in)
+              .setDecompressConcatenated(true)
+              .get();
+      case ZSTD -> new ZstdInputStreamNoFinalizer(in, RecyclingBufferPool.INSTANCE);
+    };
+  }
+}
