@@ -438,6 +438,49 @@ paths:
         "200": { description: The nodes with their tables and handoffs and any damaged objects }
         default: { $ref: "#/components/responses/Error" }
 
+  /api/access:
+    get:
+      operationId: accessRules
+      summary: The cluster's revocations and rate limits
+      responses: &access
+        "200": { description: "All the rules, as the arrays `revocations` and `rates`" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/access/revocations/{kind}/{name}:
+    parameters:
+      - { name: kind, in: path, required: true, schema: { enum: [id, key, subject] } }
+      - { name: name, in: path, required: true, schema: { type: string, maxLength: 256 } }
+    put:
+      operationId: revoke
+      summary: Revokes the tokens that have this `jti`, `key` or `sub`
+      requestBody:
+        content:
+          application/json:
+            schema:
+              properties:
+                issued_before_ms: { type: integer, description: Tokens from this time on are good }
+                until_ms: { type: integer, description: When the rule may be dropped }
+      responses: *access
+    delete:
+      operationId: undoRevocation
+      responses: *access
+
+  /api/access/rates/{kind}/{name}:
+    parameters:
+      - { name: kind, in: path, required: true, schema: { enum: [key, namespace] } }
+      - { name: name, in: path, required: true, schema: { type: string, maxLength: 256 } }
+    put:
+      operationId: setRate
+      summary: Limits the rows that each node takes. The name `*` sets the default.
+      requestBody:
+        content:
+          application/json:
+            schema: { required: [bytes_per_second], properties: { bytes_per_second: { type: integer } } }
+      responses: *access
+    delete:
+      operationId: removeRate
+      responses: *access
+
   /api/drain:
     post:
       operationId: drain

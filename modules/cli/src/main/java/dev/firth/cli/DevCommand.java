@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
     description = "Runs a stand-in store and some nodes on this machine, until interrupted.",
     footer = {
       "",
-      "The nodes take FIRTH_TLS_*, FIRTH_TOKEN_SECRET[_FILE] and FIRTH_GRACE from the environment.",
+      "The nodes take FIRTH_TLS_*, FIRTH_TOKEN_* and FIRTH_GRACE from the environment.",
       "",
       "Example:",
       "  firth dev --nodes 3 --dir /var/tmp/firth --latency 0"
@@ -70,7 +70,7 @@ final class DevCommand implements Callable<Integer> {
 
   private static Map<String, String> nodeSettings() {
     Map<String, String> settings = new HashMap<>(System.getenv());
-    settings.keySet().removeIf(name -> !name.matches("FIRTH_(TLS_.*|TOKEN_SECRET.*|GRACE)"));
+    settings.keySet().removeIf(name -> !name.matches("FIRTH_(TLS_.*|TOKEN_.*|GRACE)"));
     return settings;
   }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -31,7 +32,7 @@ final class ListenOptions {
   @Option(names = "--tls-cert", paramLabel = "PEM", description = "The node's certificate chain.")
   @Nullable Path certificate;
 
-  @Option(names = "--tls-key", paramLabel = "PEM", description = "Its private key, in PKCS#8.")
+  @Option(names = "--tls-key", paramLabel = "PEM", description = "Its private key.")
   @Nullable Path key;
 
   @Option(
@@ -70,7 +71,11 @@ final class ListenOptions {
     if ((certificate == null) != (key == null)) {
       throw new IllegalArgumentException("--tls-cert and --tls-key go together");
     }
-    return certificate == null || key == null ? null : Tls.load(certificate, key, trusted);
+    try {
+      return certificate == null || key == null ? null : Tls.load(certificate, key, trusted);
+    } catch (NoSuchFileException e) {
+      throw new IllegalArgumentException("no such file: " + e.getFile(), e);
+    }
   }
 
   private InetSocketAddress address(int number) {

@@ -43,6 +43,8 @@ public final class Main {
           StatusCommand.class,
           DrainCommand.class,
           TokenCommand.class,
+          RevokeCommand.class,
+          LimitCommand.class,
           StoreCommand.class,
           BenchCommand.class,
           CommandLine.HelpCommand.class);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /**
- * The secret that signs tokens. It has no flag of its own, since others can read a command line.
+ * The keys that sign tokens. A secret has no flag of its own, since others can read a command line.
  */
 final class SecretOptions {
   @Option(
@@ -17,9 +17,15 @@ final class SecretOptions {
       description = "Holds the cluster's secret of 32 bytes or more. Or set FIRTH_TOKEN_SECRET.")
   @Nullable Path file;
 
-  /** Null if no secret is set. */
+  @Option(
+      names = "--token-keys",
+      paramLabel = "DIR",
+      description = "Holds keys as ID.secret, ID.pem or a JWK Set in *.json. Nodes reload it.")
+  @Nullable Path folder;
+
+  /** Null if no key is set. */
   @Nullable Tokens tokens() throws IOException {
     String secret = file == null ? System.getenv("FIRTH_TOKEN_SECRET") : Files.readString(file);
-    return secret == null ? null : new Tokens(secret);
+    return secret == null && folder == null ? null : new Tokens(secret, folder);
   }
 }

@@ -34,7 +34,7 @@ import picocli.CommandLine.Option;
       "Store credentials come from the standard AWS chain. Examples:",
       "  firth serve --store s3://lake/firth --endpoint http://127.0.0.1:9000",
       "  firth serve --store s3://lake/firth --host 0.0.0.0 --advertise node-1.example.com \\",
-      "    --tls-cert node.pem --tls-key node.key --token-secret-file secret"
+      "    --tls-cert node.pem --tls-key node.key --token-keys keys"
     })
 final class ServeCommand implements Callable<Integer> {
   private static final Logger LOG = LoggerFactory.getLogger(ServeCommand.class);

@@ -46,6 +46,15 @@ final class TokenCommand implements Callable<Integer> {
   @Option(names = "--key", description = "Allow only this bucket key's rows and write IDs.")
   @Nullable String key;
 
+  @Option(names = "--subject", description = "Whom it is for. Changes are logged under this name.")
+  @Nullable String subject;
+
+  @Option(
+      names = "--kid",
+      paramLabel = "ID",
+      description = "The secret to sign with, if there are several.")
+  @Nullable String keyId;
+
   @Option(
       names = "--life",
       paramLabel = "TIME",
@@ -60,11 +69,14 @@ final class TokenCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Tokens tokens = secret.tokens();
     if (tokens == null) {
-      throw new IllegalArgumentException("Give --token-secret-file, or set FIRTH_TOKEN_SECRET");
+      throw new IllegalArgumentException(
+          "Give --token-keys or --token-secret-file, or set FIRTH_TOKEN_SECRET");
     }
     Instant expiry = Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS);
-    String token = tokens.mint(EnumSet.copyOf(scopes), tables, key, expiry);
-    output.print(Map.of("token", token, "expires", expiry.toString()), () -> token);
+    String token = tokens.mint(EnumSet.copyOf(scopes), tables, key, expiry, subject, keyId);
+    output.print(
+        Map.of("token", token, "id", Tokens.identityOf(token).id(), "expires", expiry.toString()),
+        () -> token);
     return 0;
   }
 }

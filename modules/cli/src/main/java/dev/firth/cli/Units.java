@@ -2,6 +2,8 @@ package dev.firth.cli;
 
 import java.time.Duration;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -31,6 +33,21 @@ final class Units {
       }
       return Long.parseLong(lower, 0, lower.length() - 1, 10) << (lower.endsWith("g") ? 30 : 20);
     }
+  }
+
+  /** Reads {@code 500kB/s} or {@code 20MB/s}, in which the last part is optional. */
+  static long bytesPerSecond(String text) {
+    Matcher rate = Pattern.compile("([0-9]{1,9}) ?([kKMG]?)B(/s)?").matcher(text);
+    if (!rate.matches()) {
+      throw new IllegalArgumentException("'" + text + "' is not a rate such as 500kB/s or 20MB/s");
+    }
+    return Long.parseLong(rate.group(1))
+        * switch (rate.group(2)) {
+          case "" -> 1;
+          case "M" -> 1_000_000;
+          case "G" -> 1_000_000_000;
+          default -> 1_000;
+        };
   }
 
   static String megabytes(long bytes) {

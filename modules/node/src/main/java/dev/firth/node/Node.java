@@ -16,6 +16,7 @@ import dev.firth.runtime.api.ApiHandler;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Priority;
 import dev.firth.store.Storage;
+import dev.firth.tables.Peer;
 import dev.firth.tables.Tables;
 import dev.firth.upkeep.Upkeep;
 import dev.firth.upkeep.Upkeep.Standing;
@@ -127,6 +128,15 @@ public final class Node {
 
   public CompletableFuture<BucketMap> buckets(TableName table) {
     return cluster.buckets(table);
+  }
+
+  public Storage storage() {
+    return storage;
+  }
+
+  /** The nodes that seem well, in order of name. */
+  public List<Peer> members() {
+    return cluster.members();
   }
 
   public ClusterIdentity identity() {

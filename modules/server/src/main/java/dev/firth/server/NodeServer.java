@@ -7,9 +7,13 @@ import dev.firth.node.Environment;
 import dev.firth.node.Node;
 import dev.firth.node.Rehearsal;
 import dev.firth.runtime.Futures;
+import dev.firth.server.api.AccessApi;
 import dev.firth.server.api.Notice;
 import dev.firth.server.api.Routes;
 import dev.firth.server.auth.Gate;
+import dev.firth.server.auth.Policy;
+import dev.firth.server.auth.ReloadedFiles;
+import dev.firth.server.auth.SharedRules;
 import dev.firth.server.flight.FlightServer;
 import dev.firth.server.http.ClusterTag;
 import dev.firth.server.http.HttpServer;
@@ -37,6 +41,9 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +58,13 @@ public final class NodeServer implements AutoCloseable {
   /** When, after a drain began, it stops waiting for answers. The process has 25 s in all. */
   private static final long LAST_ANSWER_MS = 23_000;
 
+  private static final long RELOAD_MS = 2_000;
+
   private final ServerSettings settings;
+  private final Gate gate;
+  private final ScheduledExecutorService reloader =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("reload").daemon().factory());
   private final Threads threads = new Threads();
   private final NettyLoop loop = threads.protocol();
   private final Notice notice = new Notice(loop);
@@ -67,6 +80,7 @@ public final class NodeServer implements AutoCloseable {
   /** {@code stores} opens the cluster's store on the given threads; it is asked twice. */
   public NodeServer(ServerSettings settings, Function<EventLoopGroup, Store> stores) {
     this.settings = settings;
+    gate = new Gate(settings.tokens(), settings.http().getAddress().isLoopbackAddress());
     peers =
         new NettyPeers(
             loop, new NodeDialer(loop, settings.tls(), settings.tokens(), introductions));
@@ -89,7 +103,10 @@ public final class NodeServer implements AutoCloseable {
     probe.join();
     Node started = onLoop(() -> node = new Node(environment, settings.node()));
     Acquaintances acquaintances = onLoop(() -> new Acquaintances(loop, peers, started.identity()));
-    listen(started, acquaintances);
+    listen(started, acquaintances, loadRules(started));
+    for (ReloadedFiles<?> files : settings.reloadedFiles()) {
+      var _ = reloader.scheduleWithFixedDelay(files::reload, 0, RELOAD_MS, TimeUnit.MILLISECONDS);
+    }
     Futures.enter(loop, started::start).join();
     Futures.logFailure(Futures.enter(loop, acquaintances::meet), "Meeting other nodes");
   }
@@ -123,6 +140,7 @@ public final class NodeServer implements AutoCloseable {
     if (flight != null) {
       flight.shutdownNow();
     }
+    reloader.shutdown();
     threads.close();
   }
 
@@ -149,8 +167,21 @@ public final class NodeServer implements AutoCloseable {
     return Futures.within(loop, withinMs, "Answering", ended).exceptionally(_ -> null);
   }
 
-  private void listen(Node served, Acquaintances acquaintances) throws IOException {
-    Gate gate = new Gate(settings.tokens(), settings.http().getAddress().isLoopbackAddress());
+  /** Puts the stored revocations and rates in force. Without tokens there are none. */
+  private @Nullable SharedRules loadRules(Node served) {
+    if (!(gate.policy() instanceof Policy policy)) {
+      return null;
+    }
+    SharedRules rules =
+        new SharedRules(
+            loop, served.storage(), peers, settings.node().url(), served::members, policy::enforce);
+    Futures.enter(loop, rules::start).join();
+    return rules;
+  }
+
+  private void listen(Node served, Acquaintances acquaintances, @Nullable SharedRules rules)
+      throws IOException {
+
     BodyBudget bodies = new BodyBudget(settings.bodyBytes(), loop::nowMs);
     Connections connections = new Connections(settings.connections(), loop::nowMs);
     Metrics metrics = new Metrics(bodies, connections);
@@ -160,6 +191,7 @@ public final class NodeServer implements AutoCloseable {
             () ->
                 new Routes(
                     loop, served, peers, intake, metrics, notice, threads::trouble, this::drain));
+    new AccessApi(loop, rules).addTo(routes.router());
     FlightServer puts = new FlightServer(threads, intake, gate, bodies, connections);
     Upgrades upgrades = onLoop(() -> upgrades(served, intake, bodies, puts));
     String endpoint = settings.node().readerConfig().getOrDefault("s3.endpoint", "");

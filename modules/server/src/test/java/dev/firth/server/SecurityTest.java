@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -71,6 +72,9 @@ class SecurityTest {
           ADMIN                   | DELETE | /iceberg/v1/namespaces/fleet/tables/absent |
           ADMIN                   | POST   | /iceberg/v1/namespaces                     | {"namespace": ["more"]}
           IMPORT ADMIN            | PUT    | /api/imports/night                         | {"table": "fleet.events", "parts": 1}
+          ADMIN                   | GET    | /api/access                                |
+          ADMIN                   | PUT    | /api/access/revocations/key/stolen         |
+          ADMIN                   | PUT    | /api/access/rates/key/greedy               | {"bytes_per_second": 1}
           READ ADMIN              | GET    | /api/status                                |
           READ ADMIN              | GET    | /api/cluster                               |
           READ ADMIN              | GET    | /metrics                                   |
@@ -173,7 +177,7 @@ class SecurityTest {
 
     for (String token : List.of(expired, unsigned, foreign, "nonsense")) {
       assertThat(outcomes(0, token, "w", "r"))
-          .allMatch(outcome -> outcome.contains("The token is") && !outcome.contains(token));
+          .allMatch(outcome -> outcome.contains("The token ") && !outcome.contains(token));
       assertThat(call(token, "GET", "/iceberg/v1/config", "").json().at("/error/code").asInt())
           .isEqualTo(401);
       assertThat(cluster.upgrade(Frames.PROTOCOL, token)).isEqualTo(401);
@@ -203,6 +207,81 @@ class SecurityTest {
       var late = writer.write(List.of(Map.of("robot", "r")));
       assertThatThrownBy(late::join).hasMessageMatching("(?i).*expired.*");
       assertThatThrownBy(client::flush).hasMessageMatching("(?i).*expired.*");
+    }
+  }
+
+  @Test
+  void aTokenThatIsRevokedOnOneNodeStopsWorkingOnAnothersOpenStreams() throws Exception {
+    String token = token(WRITE, "*");
+    try (FirthClient client = cluster.client(1, token);
+        FlightWriter flight = new FlightWriter(cluster, 1, token, TABLE, "robot")) {
+      TableWriter writer = client.table(TABLE);
+      writer.write(List.of(Map.of("robot", "r"))).join();
+      flight.send("trusted:1", "r");
+      assertThat(flight.read().has("parts")).isTrue();
+
+      String rule = "/api/access/revocations/id/" + Tokens.identityOf(token).id();
+      assertThat(call(token(ADMIN, "*"), "PUT", rule, "").status()).isEqualTo(200);
+      while (cluster.send(1, "GET", "/api/tables", "", bearer(token)).status() != 401) {
+        Thread.sleep(20);
+      }
+
+      flight.send("revoked:1", "r");
+      assertThatThrownBy(flight::read).hasMessageContaining("revoked");
+      var late = writer.write(List.of(Map.of("robot", "r")));
+      assertThatThrownBy(late::join).hasMessageContaining("revoked");
+      assertThatThrownBy(client::flush).hasMessageContaining("revoked");
+    }
+    assertThat(outcomes(1, token(WRITE, "*"), "w", "r")).containsOnly("written");
+  }
+
+  @Test
+  void aKeyOverItsRateIsRefusedOverHttpAndSlowedOnStreams() throws Exception {
+    String robot = "s".repeat(200);
+    String token = TOKENS.mint(Set.of(WRITE), List.of("*"), robot, Instant.now().plusSeconds(600));
+    limit(robot, 1);
+    assertThat(cluster.write(0, TABLE, robot + ":1", row(robot, 1), bearer(token)).status())
+        .isEqualTo(200);
+    Reply refused = cluster.write(0, TABLE, robot + ":2", row(robot, 2), bearer(token));
+    assertThat(refused.status()).isEqualTo(429);
+    assertThat(refused.text()).contains("is limited to 1 bytes a second");
+    assertThat(outcomes(0, token(WRITE, "*"), "w", "r")).containsOnly("written");
+
+    // Each stream sends 40 kB. Even with a burst from both nodes, that takes a second.
+    limit(robot, 10_000);
+    long startMs = System.currentTimeMillis();
+    try (FirthClient client = cluster.client(0, token)) {
+      TableWriter writer = client.table(TABLE);
+      var acks =
+          IntStream.range(0, 200)
+              .mapToObj(n -> writer.write(robot + "/java:" + n, List.of(Map.of("robot", robot))))
+              .toList();
+      assertThat(acks.stream().map(ack -> ack.join().parts().getFirst().offset()).toList())
+          .doesNotHaveDuplicates();
+    }
+    long javaMs = System.currentTimeMillis();
+    try (FlightWriter flight = new FlightWriter(cluster, 0, token, TABLE, "robot")) {
+      for (int n = 0; n < 200; n++) {
+        flight.send(robot + "/flight:" + n, robot);
+      }
+      for (int n = 0; n < 200; n++) {
+        assertThat(flight.read().has("parts")).isTrue();
+      }
+    }
+    assertThat(List.of(javaMs - startMs, System.currentTimeMillis() - javaMs))
+        .allMatch(ms -> ms > 900);
+  }
+
+  /** Tells both nodes, so that there is nothing to wait for. */
+  private static void limit(String key, int bytesPerSecond) throws Exception {
+    String body = "{\"bytes_per_second\": " + bytesPerSecond + "}";
+    for (int node = 0; node < 2; node++) {
+      assertThat(
+              cluster
+                  .send(
+                      node, "PUT", "/api/access/rates/key/" + key, body, bearer(token(ADMIN, "*")))
+                  .status())
+          .isEqualTo(200);
     }
   }
 

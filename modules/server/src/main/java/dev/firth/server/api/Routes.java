@@ -171,22 +171,26 @@ public final class Routes {
     router.add(
         "*",
         pattern,
-        (sent, caller, _) -> {
-          boolean isRead = sent.method().equals("GET") || sent.method().equals("HEAD");
-          // The handler words the refusal, and is given nothing that it could parse before that.
-          ApiRequest request =
-              !isRead && caller.allowsAnywhere(forBodies) ? sent : withoutBody(sent);
-          Supplier<CompletableFuture<ApiResponse>> work = () -> handler.get().handle(request);
-          if (isRead) {
-            return reads.run(kindOf(request.path()), subject.apply(request.path()), request, work);
-          }
-          return Futures.enter(
-              loop,
-              request.body().length == 0
-                  ? work
-                  : () ->
-                      bodies.parsing(subject.apply(request.path()), request.body(), copies, work));
-        });
+        AuditedCalls.around(
+            (sent, caller, _) -> {
+              boolean isRead = sent.method().equals("GET") || sent.method().equals("HEAD");
+              // The handler words the refusal, and is given nothing that it could parse before
+              // that.
+              ApiRequest request =
+                  !isRead && caller.allowsAnywhere(forBodies) ? sent : withoutBody(sent);
+              Supplier<CompletableFuture<ApiResponse>> work = () -> handler.get().handle(request);
+              if (isRead) {
+                return reads.run(
+                    kindOf(request.path()), subject.apply(request.path()), request, work);
+              }
+              return Futures.enter(
+                  loop,
+                  request.body().length == 0
+                      ? work
+                      : () ->
+                          bodies.parsing(
+                              subject.apply(request.path()), request.body(), copies, work));
+            }));
   }
 
   /** A table's path in the catalog is {@code v1/namespaces/N/tables/T}. */

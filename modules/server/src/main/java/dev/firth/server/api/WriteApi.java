@@ -298,6 +298,7 @@ public final class WriteApi implements Router.Upload {
       if (write.isEmpty()) {
         return CompletableFuture.completedFuture(Receipt.empty(id));
       }
+      caller.spend(table, write.bytes());
       Share share = write.share(Place.ALONE);
       Destination destination = Destination.of(share, sentBytes);
       return intake

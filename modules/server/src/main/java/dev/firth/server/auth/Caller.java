@@ -13,28 +13,45 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a verified token allows. Every check also looks at the clock, so a connection may keep its
- * caller for as long as it lasts.
+ * What a verified token allows. Every check also looks at the clock and at revocations, so a
+ * connection may keep its caller for as long as it lasts.
  *
  * @param scopes {@code ADMIN} includes the others
  * @param tables patterns: {@code *}, {@code namespace.*} or {@code namespace.table}
  * @param key if present, the only bucket key whose rows and write IDs the caller may use
  * @param isNode whether this is another node, whose shares are already checked
+ * @param credential null if there is no token
  */
 public record Caller(
-    Set<Scope> scopes, List<String> tables, @Nullable String key, boolean isNode, long expiresAtMs)
+    Set<Scope> scopes,
+    List<String> tables,
+    @Nullable String key,
+    boolean isNode,
+    long expiresAtMs,
+    @Nullable Credential credential)
     implements Access {
   public static final String ALL_TABLES = "*";
   public static final long NEVER = Long.MAX_VALUE;
 
   /** Everyone, where nodes run without tokens. */
-  public static final Caller UNRESTRICTED = node(NEVER);
+  public static final Caller UNRESTRICTED = node(NEVER, null);
 
   /** The sender of a request that needs no token. */
   public static final Caller NOBODY = new Caller(Set.of(), List.of(), null, false, NEVER);
 
-  static Caller node(long expiresAtMs) {
-    return new Caller(EnumSet.of(Scope.ADMIN), List.of(ALL_TABLES), null, true, expiresAtMs);
+  /** A caller without a token, whom nothing can revoke. */
+  public Caller(
+      Set<Scope> scopes,
+      List<String> tables,
+      @Nullable String key,
+      boolean isNode,
+      long expiresAtMs) {
+    this(scopes, tables, key, isNode, expiresAtMs, null);
+  }
+
+  static Caller node(long expiresAtMs, @Nullable Credential credential) {
+    return new Caller(
+        EnumSet.of(Scope.ADMIN), List.of(ALL_TABLES), null, true, expiresAtMs, credential);
   }
 
   @Override
@@ -62,8 +79,10 @@ public record Caller(
 
   @Override
   public void require(Scope scope, @Nullable TableName table) {
-    requireUnexpired();
-    Access.super.require(scope, table);
+    if (!allows(scope, table)) {
+      requireValid();
+      Access.super.require(scope, table);
+    }
   }
 
   /** Whether it has some scope on the table. That is enough to learn its schema and its owners. */
@@ -72,7 +91,7 @@ public record Caller(
   }
 
   public void requireAny(TableName table) {
-    requireUnexpired();
+    requireValid();
     if (!knows(table)) {
       throw new FirthException(ErrorCode.FORBIDDEN, "The token has no scope on " + table);
     }
@@ -102,14 +121,38 @@ public record Caller(
     }
   }
 
-  public void requireUnexpired() {
-    if (isExpired()) {
-      throw new FirthException(ErrorCode.UNAUTHENTICATED, "The token has expired");
+  /** Counts bytes of rows against the caller's rates and returns null, unless one is exceeded. */
+  public RateLimiter.@Nullable Excess trySpend(TableName table, long bytes) {
+    return credential == null ? null : credential.policy().rates().spend(key, table, bytes);
+  }
+
+  /** As {@link #trySpend}, but throws {@link ErrorCode#OVERLOADED}. */
+  public void spend(TableName table, long bytes) {
+    if (trySpend(table, bytes) instanceof RateLimiter.Excess excess) {
+      throw excess.refusal();
     }
   }
 
-  public boolean isExpired() {
-    return expiresAtMs != NEVER && System.currentTimeMillis() >= expiresAtMs;
+  /** How many bytes of rows the caller's rates allow now. */
+  public long spendable(TableName table) {
+    return credential == null ? Long.MAX_VALUE : credential.policy().rates().available(key, table);
+  }
+
+  public void requireValid() {
+    if (whyInvalid() instanceof String reason) {
+      throw new FirthException(ErrorCode.UNAUTHENTICATED, reason);
+    }
+  }
+
+  public boolean isValid() {
+    return whyInvalid() == null;
+  }
+
+  private @Nullable String whyInvalid() {
+    if (expiresAtMs != NEVER && System.currentTimeMillis() >= expiresAtMs) {
+      return "The token has expired";
+    }
+    return credential == null ? null : credential.policy().objectionTo(credential, key);
   }
 
   /** Refuses a grant that would not limit its holder as it seems to. */
@@ -145,7 +188,7 @@ public record Caller(
   }
 
   private boolean holds(Scope scope) {
-    return !isExpired() && (scopes.contains(scope) || scopes.contains(Scope.ADMIN));
+    return isValid() && (scopes.contains(scope) || scopes.contains(Scope.ADMIN));
   }
 
   private static boolean reaches(String pattern, String namespace) {

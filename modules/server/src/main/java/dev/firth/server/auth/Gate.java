@@ -10,19 +10,24 @@ import org.jspecify.annotations.Nullable;
 public final class Gate {
   private static final String BEARER = "Bearer ";
 
-  private final @Nullable Tokens tokens;
+  private final @Nullable Policy policy;
   private final boolean onLoopback;
   private final VerifiedTokens verified = new VerifiedTokens();
 
   /** Without {@code tokens}, everyone but other sites' web pages may do everything. */
   public Gate(@Nullable Tokens tokens, boolean onLoopback) {
-    this.tokens = tokens;
+    this.policy = tokens == null ? null : new Policy(tokens);
     this.onLoopback = onLoopback;
+  }
+
+  /** Null if there are no tokens. */
+  public @Nullable Policy policy() {
+    return policy;
   }
 
   /** The sender of this Authorization header. Throws {@link ErrorCode#UNAUTHENTICATED}. */
   public Caller identify(@Nullable String authorization) {
-    if (tokens == null) {
+    if (policy == null) {
       return Caller.UNRESTRICTED;
     }
     if (authorization == null
@@ -32,11 +37,11 @@ public final class Gate {
     }
     Caller caller = verified.find(authorization);
     if (caller == null) {
-      caller = tokens.verify(authorization.substring(BEARER.length()).strip());
+      caller = policy.verify(authorization.substring(BEARER.length()).strip());
       // A node makes a new token for each connection.
       caller = caller.isNode() ? caller : verified.remember(authorization, caller);
     }
-    caller.requireUnexpired();
+    caller.requireValid();
     return caller;
   }
 
@@ -45,7 +50,7 @@ public final class Gate {
    * names a foreign origin or, if the site has pointed its own name at 127.0.0.1, a foreign host.
    */
   public void refuseOtherSites(String host, @Nullable String origin) {
-    if (tokens != null) {
+    if (policy != null) {
       return;
     }
     if (origin != null && !origin.equals("http://" + host) && !origin.equals("https://" + host)) {

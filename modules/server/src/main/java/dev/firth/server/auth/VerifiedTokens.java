@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class VerifiedTokens {
   /** Enough for 40,000 tokens that each name a few tables. */
-  static final long LIMIT_BYTES = 24 << 20;
+  static final long LIMIT_BYTES = 30 << 20;
 
   /** What an entry and a string take besides their text. */
-  private static final int ENTRY_BYTES = 250;
+  private static final int ENTRY_BYTES = 370;
 
   private static final int STRING_BYTES = 48;
 
@@ -41,7 +41,13 @@ final class VerifiedTokens {
     }
     bytes += ENTRY_BYTES + authorization.length();
     Caller shared =
-        new Caller(caller.scopes(), tables, caller.key(), caller.isNode(), caller.expiresAtMs());
+        new Caller(
+            caller.scopes(),
+            tables,
+            caller.key(),
+            caller.isNode(),
+            caller.expiresAtMs(),
+            caller.credential());
     callers.put(authorization, shared);
     return shared;
   }

@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,26 +109,25 @@ public final class FlightServer {
 
   /** The only place where gRPC shows a connection's HTTP/2 before it reads from it. */
   private ProtocolNegotiator negotiator(@Nullable Tls tls) {
-    ProtocolNegotiator usual =
-        tls == null
-            ? InternalProtocolNegotiators.serverPlaintext()
-            : InternalProtocolNegotiators.serverTls(tls.flight());
+    Supplier<ProtocolNegotiator> usual =
+        () ->
+            tls == null
+                ? InternalProtocolNegotiators.serverPlaintext()
+                : InternalProtocolNegotiators.serverTls(tls.flight());
     return new ProtocolNegotiator() {
       @Override
       public ChannelHandler newHandler(GrpcHttp2ConnectionHandler handler) {
         Arrivals.watch(handler, budget);
-        return usual.newHandler(handler);
+        return usual.get().newHandler(handler);
       }
 
       @Override
       public AsciiString scheme() {
-        return usual.scheme();
+        return usual.get().scheme();
       }
 
       @Override
-      public void close() {
-        usual.close();
-      }
+      public void close() {}
     };
   }
 

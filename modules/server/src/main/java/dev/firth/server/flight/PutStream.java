@@ -8,6 +8,7 @@ import dev.firth.rows.Compression;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.auth.Caller;
+import dev.firth.server.auth.RateLimiter;
 import dev.firth.server.flight.FlightMessages.Data;
 import dev.firth.server.ingest.Destination;
 import dev.firth.server.ingest.Intake;
@@ -23,6 +24,7 @@ import io.grpc.ServerCall;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.jspecify.annotations.Nullable;
@@ -200,7 +202,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   private void convert(String id, Data data) {
     then(
         conversions().convert(id, data),
-        converted -> then(submissions.add(converted, messageBytes), _ -> next(), results::abort),
+        this::submitWithinRate,
         error -> {
           FirthException refusal = Refusals.of(error);
           if (refusal.code().retry()) {
@@ -210,6 +212,21 @@ final class PutStream extends ServerCall.Listener<byte[]> {
             next();
           }
         });
+  }
+
+  /** A stream that is over its rate is not read meanwhile, which holds its sender back. */
+  private void submitWithinRate(Conversions.Converted converted) {
+    long bytes = converted.write().bytes();
+    if (caller.trySpend(requireNonNull(table), bytes) instanceof RateLimiter.Excess excess) {
+      caller.requireValid();
+      inbox.awaitRoom(bytes);
+      // The limit may be lifted during a long wait.
+      CompletableFuture.delayedExecutor(
+              Math.min(excess.waitMs(), 1_000), TimeUnit.MILLISECONDS, home)
+          .execute(() -> guarded(() -> submitWithinRate(converted)));
+    } else {
+      then(submissions.add(converted, messageBytes), _ -> next(), results::abort);
+    }
   }
 
   private void refuse(@Nullable String id, FirthException refusal) {

@@ -68,7 +68,7 @@ public record Upgrades(
               if (error == null) {
                 seat.giveToNode();
                 response.headers().set(Frames.NODE_HEADER, own);
-                closeAtExpiry(channel, caller);
+                closeOnceInvalid(channel, caller);
                 enter(channel, upgrade, response, Caller.UNRESTRICTED);
               }
             },
@@ -80,19 +80,16 @@ public record Upgrades(
    * A node would pass a refusal for its token on to its clients. When its connection is closed
    * instead, it dials again with a new token.
    */
-  private static void closeAtExpiry(Channel channel, Caller caller) {
-    if (caller.expiresAtMs() != Caller.NEVER) {
-      long leftMs = caller.expiresAtMs() - System.currentTimeMillis();
-      Future<?> closing =
-          channel
-              .eventLoop()
-              .schedule(
-                  () -> {
-                    var _ = channel.close();
-                  },
-                  leftMs,
-                  TimeUnit.MILLISECONDS);
-      channel.closeFuture().addListener(_ -> closing.cancel(false));
+  private static void closeOnceInvalid(Channel channel, Caller caller) {
+    if (caller.credential() != null) {
+      Runnable check =
+          () -> {
+            if (!caller.isValid()) {
+              var _ = channel.close();
+            }
+          };
+      Future<?> checks = channel.eventLoop().scheduleWithFixedDelay(check, 1, 1, TimeUnit.SECONDS);
+      channel.closeFuture().addListener(_ -> checks.cancel(false));
     }
   }
 

@@ -123,7 +123,9 @@ final class Admission {
       throw new FirthException(
           ErrorCode.STALE_REVISION, ask.table() + " has no bucket " + ask.bucket());
     }
-    server.relay.submit(ask, forwarded, answers, tag, null);
+    caller.spend(ask.table().name(), 0);
+    server.relay.submit(
+        ask.within(caller.spendable(ask.table().name())), forwarded, answers, tag, null);
   }
 
   private CheckedShare check(Share share, Target target) {
@@ -135,6 +137,7 @@ final class Admission {
   private void submit(CheckedShare checked, int tag) {
     Share share = checked.share();
     caller.requireOwnRows(checked.schema(), share.rows(), share.rowCount());
+    caller.spend(share.table().name(), share.rows().remaining());
     Answer ifNew = checked.ifNew() == null ? null : Refusals.answer(checked.ifNew());
     server.relay.submit(share, forwarded, answers, tag, ifNew);
   }

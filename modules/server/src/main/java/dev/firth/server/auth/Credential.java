@@ -1,0 +1,14 @@
+package dev.firth.server.auth;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What tells one token from others, for revoking it and for the log.
+ *
+ * @param id its {@code jti} or, if it has none, a hash of its claims
+ * @param issuedAtMs 0 if the token does not say
+ * @param signer the thumbprint of the key that signed it
+ * @param policy what may revoke it later
+ */
+public record Credential(
+    String id, @Nullable String subject, long issuedAtMs, String signer, Policy policy) {}

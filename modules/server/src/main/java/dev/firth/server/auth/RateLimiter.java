@@ -1,0 +1,135 @@
+package dev.firth.server.auth;
+
+import dev.firth.server.auth.AccessRules.Kind;
+import dev.firth.server.auth.AccessRules.Rate;
+import dev.firth.server.auth.AccessRules.Selector;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Token buckets for keys and namespaces. Each holds one second of its rate. A write passes while
+ * none of its buckets is in debt, so one of any size can pass, and later ones wait for it. Safe for
+ * any thread.
+ */
+public final class RateLimiter {
+  private static final double SECOND_NS = 1e9;
+  private static final long SWEEP_NS = TimeUnit.MINUTES.toNanos(1);
+
+  /** A rate that has been exceeded, and how long it takes until it allows another write. */
+  public record Excess(Rate rate, long waitMs) {
+    public FirthException refusal() {
+      return new FirthException(
+          ErrorCode.OVERLOADED,
+          "The %s '%s' is limited to %d bytes a second. Send this again in %d ms"
+              .formatted(rate.kind().text(), rate.name(), rate.bytesPerSecond(), waitMs));
+    }
+  }
+
+  private static final class Bucket {
+    final Rate rate;
+    private double bytes;
+    private long atNs;
+
+    Bucket(Rate rate, long nowNs) {
+      this.rate = rate;
+      bytes = (double) rate.bytesPerSecond();
+      atNs = nowNs;
+    }
+
+    /** Takes some bytes out, and returns how many are left. */
+    synchronized double take(long taken, long nowNs) {
+      double perSecond = (double) rate.bytesPerSecond();
+      if (nowNs > atNs) {
+        bytes = Math.min(perSecond, bytes + perSecond * (double) (nowNs - atNs) / SECOND_NS);
+        atNs = nowNs;
+      }
+      bytes -= (double) taken;
+      return bytes;
+    }
+  }
+
+  private final LongSupplier clockNs;
+  private final Map<Selector, Bucket> buckets = new ConcurrentHashMap<>();
+  private volatile Map<Selector, Long> rates = Map.of();
+  private volatile long sweptNs;
+
+  RateLimiter(LongSupplier clockNs) {
+    this.clockNs = clockNs;
+    sweptNs = clockNs.getAsLong();
+  }
+
+  void enforce(List<Rate> rules) {
+    Map<Selector, Long> indexed = new HashMap<>();
+    rules.forEach(rule -> indexed.put(rule.selector(), rule.bytesPerSecond()));
+    rates = indexed;
+  }
+
+  /** Counts a write against its rates and returns null, unless one of them is exceeded. */
+  @Nullable Excess spend(@Nullable String key, TableName table, long bytes) {
+    if (rates.isEmpty()) {
+      return null;
+    }
+    long nowNs = clockNs.getAsLong();
+    List<Bucket> applying = bucketsOf(key, table, nowNs);
+    for (Bucket bucket : applying) {
+      double left = bucket.take(0, nowNs);
+      if (left < 0) {
+        return new Excess(
+            bucket.rate, (long) Math.ceil(-1000 * left / (double) bucket.rate.bytesPerSecond()));
+      }
+    }
+    applying.forEach(bucket -> bucket.take(bytes, nowNs));
+    return null;
+  }
+
+  /** How many bytes would pass now. */
+  long available(@Nullable String key, TableName table) {
+    long nowNs = clockNs.getAsLong();
+    return bucketsOf(key, table, nowNs).stream()
+        .mapToLong(bucket -> (long) bucket.take(0, nowNs))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** A namespace's rate covers those nested in it. */
+  private List<Bucket> bucketsOf(@Nullable String key, TableName table, long nowNs) {
+    if (nowNs - sweptNs > SWEEP_NS) {
+      sweptNs = nowNs;
+      buckets
+          .values()
+          .removeIf(bucket -> bucket.take(0, nowNs) >= (double) bucket.rate.bytesPerSecond());
+    }
+    List<Bucket> found = new ArrayList<>(2);
+    if (key != null) {
+      addBucket(new Selector(Kind.KEY, key), nowNs, found);
+    }
+    String namespace = table.namespace();
+    for (int end = namespace.length(); end > 0; end = namespace.lastIndexOf('.', end - 1)) {
+      addBucket(new Selector(Kind.NAMESPACE, namespace.substring(0, end)), nowNs, found);
+    }
+    return found;
+  }
+
+  private void addBucket(Selector selector, long nowNs, List<Bucket> found) {
+    Long limit =
+        rates.getOrDefault(selector, rates.get(new Selector(selector.kind(), AccessRules.EACH)));
+    if (limit == null) {
+      return;
+    }
+    Bucket bucket = buckets.get(selector);
+    if (bucket == null || bucket.rate.bytesPerSecond() != limit) {
+      bucket = new Bucket(new Rate(selector.kind(), selector.name(), limit), nowNs);
+      buckets.put(selector, bucket);
+    }
+    found.add(bucket);
+  }
+}

@@ -1,0 +1,188 @@
+package dev.firth.server.auth;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
+import dev.firth.runtime.Peers;
+import dev.firth.store.Blob;
+import dev.firth.store.Storage;
+import dev.firth.store.Stored;
+import dev.firth.store.Swap;
+import dev.firth.tables.Peer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * Changes the {@link AccessRules} on the store, and keeps this node's copy fresh. Used on the loop.
+ *
+ * <p>The whole cluster reads the record about four times a second, whatever its size. Nodes ask
+ * each other for the rest: an answer has the rules, if they are newer, and how long ago the store
+ * confirmed them. A node whose confirmation grows old, as when it reaches no other, reads for
+ * itself.
+ */
+public final class SharedRules {
+  static final String KEY = "access";
+  private static final String OPERATION = "access.rules";
+  private static final long TICK_MS = 250;
+  private static final long CALL_TIMEOUT_MS = 2_000;
+
+  /** Leaves a slow read of the store time to end within the promised 10 s. */
+  private static final long STALE_MS = 6_000;
+
+  /** No node reads more often than this on average, however few there are. */
+  private static final int MIN_TICKS_PER_READ = 16;
+
+  private static final int MAX_BYTES = 1 << 20;
+
+  private final Loop loop;
+  private final Storage storage;
+  private final Peers peers;
+  private final String ownUrl;
+  private final Supplier<List<Peer>> members;
+  private final Consumer<AccessRules> enforce;
+  private final dev.firth.runtime.Gate changes = new dev.firth.runtime.Gate(1);
+  private AccessRules rules = AccessRules.NONE;
+
+  /** The rules hold every change that was stored before this time. */
+  private long confirmedMs;
+
+  private boolean reading;
+  private int distance = 1;
+
+  /** {@code members} must be in the same order on every node. */
+  public SharedRules(
+      Loop loop,
+      Storage storage,
+      Peers peers,
+      String ownUrl,
+      Supplier<List<Peer>> members,
+      Consumer<AccessRules> enforce) {
+    this.loop = loop;
+    this.storage = storage;
+    this.peers = peers;
+    this.ownUrl = ownUrl;
+    this.members = members;
+    this.enforce = enforce;
+    confirmedMs = loop.nowMs();
+  }
+
+  /** Completes once the stored rules are in force. The node must accept no token before that. */
+  public CompletableFuture<Void> start() {
+    return read(storage::find)
+        .thenRun(
+            () -> {
+              peers.serve(OPERATION, this::answer);
+              tick();
+            });
+  }
+
+  /** The rules, with every change that was made before this call. */
+  public CompletableFuture<AccessRules> current() {
+    return read(storage::get).thenApply(_ -> rules);
+  }
+
+  /** Stores a change, which must be safe to apply twice. */
+  public CompletableFuture<AccessRules> change(UnaryOperator<AccessRules> edit) {
+    return changes.run(1, () -> swap(edit));
+  }
+
+  private CompletableFuture<AccessRules> swap(UnaryOperator<AccessRules> edit) {
+    return read(storage::get)
+        .thenCompose(
+            found -> {
+              AccessRules next = edit.apply(rules).next(loop.nonce(), loop.wallMs());
+              byte[] bytes = Json.write(next);
+              if (bytes.length > MAX_BYTES) {
+                throw new FirthException(
+                    ErrorCode.TOO_LARGE,
+                    "Revocations and rates may take 1 MiB in all. Remove some, or the key that signed the tokens");
+              }
+              return storage
+                  .swap(KEY, found.map(Blob::etag).orElse(null), bytes)
+                  .thenCompose(
+                      swap -> swap instanceof Swap.Won ? completedFuture(learn(next)) : swap(edit));
+            });
+  }
+
+  private void tick() {
+    loop.schedule(TICK_MS, this::tick);
+    List<String> urls = members.get().stream().map(Peer::url).toList();
+    if (urls.size() > 1) {
+      // Asking the nodes 1, 2, 4, ... places on spreads news as fast as asking at random, with few
+      // connections.
+      distance = 2 * distance < urls.size() ? 2 * distance : 1;
+      ask(urls.get(Math.floorMod(urls.indexOf(ownUrl) + distance, urls.size())));
+    }
+    boolean drawn = loop.random().nextInt(Math.max(MIN_TICKS_PER_READ, urls.size())) == 0;
+    if (!reading && (drawn || loop.nowMs() - confirmedMs > STALE_MS)) {
+      reading = true;
+      var _ = read(storage::get).whenComplete((_, _) -> reading = false);
+    }
+  }
+
+  private CompletableFuture<Optional<Blob>> read(
+      Function<String, CompletableFuture<Optional<Blob>>> get) {
+    long sentMs = loop.nowMs();
+    return get.apply(KEY)
+        .thenCompose(
+            found ->
+                loop.compute(
+                        () ->
+                            found.isEmpty()
+                                ? AccessRules.NONE
+                                : Stored.require(KEY, found, AccessRules.class).value())
+                    .thenApply(
+                        stored -> {
+                          learn(stored);
+                          confirmedMs = Math.max(confirmedMs, sentMs);
+                          return found;
+                        }));
+  }
+
+  /** The question is the asker's counter. The answer is an age, and then any newer rules. */
+  private void ask(String url) {
+    long sentMs = loop.nowMs();
+    byte[] question = ByteBuffer.allocate(Long.BYTES).putLong(rules.counter()).array();
+    Futures.on(
+        peers.call(url, OPERATION, question, CALL_TIMEOUT_MS),
+        answer -> {
+          if (answer.length > Long.BYTES) {
+            learn(
+                Json.read(
+                    Arrays.copyOfRange(answer, Long.BYTES, answer.length), AccessRules.class));
+          }
+          confirmedMs = Math.max(confirmedMs, sentMs - ByteBuffer.wrap(answer).getLong());
+        },
+        _ -> {});
+  }
+
+  private CompletableFuture<byte[]> answer(byte[] question) {
+    byte[] newer =
+        ByteBuffer.wrap(question).getLong() < rules.counter() ? Json.write(rules) : new byte[0];
+    return completedFuture(
+        ByteBuffer.allocate(Long.BYTES + newer.length)
+            .putLong(loop.nowMs() - confirmedMs)
+            .put(newer)
+            .array());
+  }
+
+  /** Rules only move forward, so a store that has lost the record revives no token. */
+  private AccessRules learn(AccessRules seen) {
+    if (seen.counter() > rules.counter()) {
+      rules = seen;
+      enforce.accept(seen);
+    }
+    return rules;
+  }
+}

@@ -1,0 +1,168 @@
+package dev.firth.server.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.ManualLoop;
+import dev.firth.runtime.Peers;
+import dev.firth.server.auth.AccessRules.Kind;
+import dev.firth.server.auth.AccessRules.Revocation;
+import dev.firth.store.MemoryStore;
+import dev.firth.store.Storage;
+import dev.firth.store.Store;
+import dev.firth.tables.Peer;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Request;
+import io.netty.buffer.Unpooled;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Many nodes on one manual loop, with a store that takes 200 ms. */
+class SharedRulesTest {
+  private final ManualLoop loop = new ManualLoop(1);
+  private final MemoryStore store = new MemoryStore(loop::wallMs);
+  private final List<Peer> members = new ArrayList<>();
+  private final List<SharedRules> nodes = new ArrayList<>();
+  private final Map<String, AccessRules> inForce = new HashMap<>();
+  private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new HashMap<>();
+  private final Map<String, Integer> callsTo = new HashMap<>();
+  private int reads;
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 30, 1000})
+  void aRevocationReachesEveryNodeInTimeAtACostThatDoesNotGrow(int count) {
+    start(count);
+    loop.advance(10_000);
+    reads = 0;
+    callsTo.clear();
+    loop.advance(10_000);
+    assertThat(reads).isBetween(1, 60);
+    assertThat(Collections.max(callsTo.values())).isLessThan(50);
+
+    loop.await(revoke(0, "r1"));
+    loop.advance(7_000);
+
+    assertThat(inForce).hasSize(count);
+  }
+
+  @Test
+  void nodesThatCannotReachEachOtherLearnFromTheStore() {
+    start(200);
+    handlers.clear();
+
+    loop.await(revoke(0, "r1"));
+    loop.advance(7_000);
+
+    assertThat(inForce).hasSize(200);
+  }
+
+  @Test
+  void changesThatRaceAreAllKeptAndANewNodeStartsWithThem() {
+    start(3);
+    loop.await(Futures.each(IntStream.range(0, 9).boxed().toList(), n -> revoke(n % 3, "r" + n)));
+
+    loop.await(add("late").start());
+
+    assertThat(inForce.get("late").revocations()).hasSize(9);
+  }
+
+  @Test
+  void aStoreThatLosesTheRecordRevivesNoToken() {
+    start(2);
+    loop.await(revoke(0, "r1"));
+    store.delete(List.of(SharedRules.KEY)).join();
+    loop.advance(20_000);
+
+    assertThat(loop.await(revoke(1, "r2")).revocations())
+        .extracting(Revocation::name)
+        .containsExactly("r1", "r2");
+  }
+
+  @Test
+  void aNodeDoesNotStartOnRulesThatItCannotRead() {
+    store.put(SharedRules.KEY, Unpooled.wrappedBuffer("{\"format\": 1".getBytes(UTF_8))).join();
+
+    assertThatThrownBy(() -> loop.await(add("n").start())).hasMessageContaining("access");
+  }
+
+  private CompletableFuture<AccessRules> revoke(int node, String key) {
+    return nodes
+        .get(node)
+        .change(rules -> rules.withRevocation(new Revocation(Kind.KEY, key, null, null)));
+  }
+
+  private void start(int count) {
+    IntStream.range(0, count).forEach(n -> add("node-" + n));
+    loop.await(
+        Futures.each(
+            nodes,
+            node -> loop.sleep(loop.random().nextInt(3_000)).thenCompose(_ -> node.start())));
+  }
+
+  private SharedRules add(String url) {
+    members.add(new Peer(url, url, url));
+    nodes.add(
+        new SharedRules(
+            loop,
+            new Storage(loop, slowStore()),
+            new Network(url),
+            url,
+            () -> members,
+            rules -> inForce.put(url, rules)));
+    return nodes.getLast();
+  }
+
+  private Store slowStore() {
+    InvocationHandler calls =
+        (_, method, arguments) -> {
+          reads += method.getName().equals("get") ? 1 : 0;
+          Object result = method.invoke(store, arguments);
+          return result instanceof CompletableFuture<?> answer
+              ? loop.sleep(200).thenCompose(_ -> answer)
+              : result;
+        };
+    return (Store)
+        Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, calls);
+  }
+
+  private final class Network implements Peers {
+    private final String ownUrl;
+
+    Network(String ownUrl) {
+      this.ownUrl = ownUrl;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> call(
+        String url, String operation, byte[] request, long timeoutMs) {
+      callsTo.merge(url, 1, Integer::sum);
+      return loop.sleep(5)
+          .thenCompose(
+              _ -> handlers.getOrDefault(url, _ -> new CompletableFuture<>()).apply(request));
+    }
+
+    @Override
+    public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {
+      handlers.put(ownUrl, handler);
+    }
+
+    @Override
+    public void forward(String url, Request request, Consumer<Answer> callback) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
