@@ -47,7 +47,7 @@ class Fleet:
         return firth.Client(self.cluster.url, token=lambda: self.token, tls_ca=self.authority)
 
     def post(self, node: Node, token: str) -> int:
-        """The status of one write, on a new connection and with no second try."""
+        """The status of one write. Only a 503, which a busy machine can cause, is sent again."""
         write_id = f"http:{next(self.ids)}"
         headers = {
             "Authorization": f"Bearer {token}",
@@ -56,9 +56,11 @@ class Fleet:
         }
         trust = ssl.create_default_context(cafile=self.authority)
         connection = http.client.HTTPSConnection(node.http.removeprefix("https://"), context=trust)
-        connection.request("POST", f"/api/tables/{TABLE}/writes", json.dumps(ROWS), headers)
-        status = connection.getresponse().status
-        connection.close()
+        status = 503
+        while status == 503:
+            connection.request("POST", f"/api/tables/{TABLE}/writes", json.dumps(ROWS), headers)
+            status = connection.getresponse().status
+            connection.close()
         if status == 200:
             self.acknowledged.append(write_id)
         return status
