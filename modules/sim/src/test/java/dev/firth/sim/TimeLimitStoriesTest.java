@@ -74,17 +74,11 @@ class TimeLimitStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A commit takes many requests in turn, and each backs off before every further try",
-      withExceptions = AssertionError.class)
   void rowsAreVisibleInTimeThoughTheStoreRefusesMostRequests() {
     assertWithin(VISIBLE_MS, MANY_SEEDS, seed -> longestLagMsWhileRequestsFail(seed, 0.7, 100));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Once four heirs are lost, the next four must notice that, and begin again",
-      withExceptions = AssertionError.class)
   void rowsAreVisibleInTimeThoughEachHeirIsPausedInItsTurn() {
     assertWithin(VISIBLE_MS, seed -> longestLagMsWhenHeirsArePaused(seed, 9));
   }
@@ -148,9 +142,6 @@ class TimeLimitStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A cluster that has lately lost over two nodes lets no other give way",
-      withExceptions = AssertionError.class)
   void anOwnerThatCannotPutIsReplacedInTimeAfterThreeLosses() {
     assertWithin(VISIBLE_MS, 5, seed -> longestLagMsWhenPutsFailAfterLosses(seed, 3));
   }

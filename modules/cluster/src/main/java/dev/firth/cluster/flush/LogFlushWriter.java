@@ -48,14 +48,9 @@ public final class LogFlushWriter {
    * Stores the rows from these offsets on, of which there must be some.
    *
    * @param parts in log order, and all known to count
-   * @param afterEachFile see {@link FlushWriter.Encoded#afterEachFile}
    */
   public CompletableFuture<Flush> write(
-      StreamTable table,
-      DeadLog log,
-      List<Part> parts,
-      List<Long> offsets,
-      Runnable afterEachFile) {
+      StreamTable table, DeadLog log, List<Part> parts, List<Long> offsets) {
     List<Part> wanted = partsFrom(parts, offsets);
     long oldestMs = wanted.getFirst().loggedWallMs();
     long throughMs = wanted.getLast().throughWallMs();
@@ -67,11 +62,8 @@ public final class LogFlushWriter {
             writer
                 .encode(current.layout(), () -> rowsFrom(read, offsets))
                 .thenCompose(
-                    encoded -> {
-                      encoded.afterEachFile(afterEachFile);
-                      return writer.upload(
-                          current, log.incarnation(), encoded, oldestMs, throughMs);
-                    })
+                    encoded ->
+                        writer.upload(current, log.incarnation(), encoded, oldestMs, throughMs))
                 .thenApply(flush -> flush.tiedBy(tie)));
   }
 

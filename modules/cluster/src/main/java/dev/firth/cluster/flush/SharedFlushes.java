@@ -192,8 +192,7 @@ public final class SharedFlushes {
                         found.orElseThrow(() -> KnownTables.gone(request.table())),
                         log,
                         parts,
-                        request.from(),
-                        () -> {}))
+                        request.from()))
         .thenApply(
             flush ->
                 new Flush(

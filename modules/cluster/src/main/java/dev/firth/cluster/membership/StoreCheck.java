@@ -96,9 +96,14 @@ final class StoreCheck {
    * to spare has no such excuse.
    */
   private int patience() {
+    return hasIdleCpu() || health.canSpareOne()
+        ? 2
+        : (int) (2 * Timing.HINDERED_MS / Timing.BEAT_MS);
+  }
+
+  boolean hasIdleCpu() {
     double busy = Math.max(context.loop().utilization(), heartbeat.recorded().usage().busy());
-    boolean hasRoom = busy < FlowLimits.LINGER_FROM;
-    return hasRoom || health.canSpareOne() ? 2 : (int) (2 * Timing.HINDERED_MS / Timing.BEAT_MS);
+    return busy < FlowLimits.LINGER_FROM;
   }
 
   private void conclude(String key, Testimony testimony, CompletableFuture<Void> answered) {

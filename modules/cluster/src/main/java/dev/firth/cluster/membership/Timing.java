@@ -10,13 +10,13 @@ public final class Timing {
   public static final long ROUND_MS = 200;
 
   /** Two trips, so that one heartbeat has landed before the next is due. */
-  static final long BEAT_MS = 2 * ROUND_MS;
+  public static final long BEAT_MS = 2 * ROUND_MS;
 
   /** Long enough for one late heartbeat. From here on, heirs read ahead and others avoid it. */
   static final long LATE_MS = 700;
 
   /** Three missed heartbeats. With the last read and the freeze, this makes about 2 s. */
-  static final long SILENT_MS = 1_500;
+  public static final long SILENT_MS = 1_500;
 
   /** A node without buckets holds nothing up, so its heartbeats only have to be cheap. */
   static final long SPARE_BEAT_MS = 10 * BEAT_MS;
@@ -40,7 +40,10 @@ public final class Timing {
   static final long MEMORY_MS = 30_000;
 
   /** How many nodes watch each one, and share its takeover. */
-  static final int HEIRS = 4;
+  public static final int HEIRS = 4;
+
+  /** How many more stand by once an heir has been lost. */
+  public static final int RESERVES = 2 * HEIRS;
 
   /** How many nodes are asked before one that is still writing is deposed. */
   static final int WITNESSES = 6;

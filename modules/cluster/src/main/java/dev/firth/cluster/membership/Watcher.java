@@ -31,6 +31,7 @@ final class Watcher {
   private final Map<String, Watch> watches = new LinkedHashMap<>();
   private Runnable changed = () -> {};
   private int farStep;
+  private long reserveUntilMs = Watch.NEVER;
 
   Watcher(
       Context context,
@@ -78,6 +79,16 @@ final class Watcher {
     return roster.successors(member).filter(suspect.negate()).limit(HEIRS).toList();
   }
 
+  /** Looks further back for a while, so as to see a member and all its heirs. */
+  void watchAsReserve(Member member) {
+    long nowMs = context.loop().nowMs();
+    boolean watched = find(member) instanceof Watch watch && watch.near;
+    if (!watched && nowMs >= reserveUntilMs && !context.life().over()) {
+      reserveUntilMs = nowMs + Timing.NO_COMMIT_MS;
+      round();
+    }
+  }
+
   private Watch watch(Member member) {
     return watches.computeIfAbsent(member.id(), _ -> new Watch(member));
   }
@@ -106,7 +117,7 @@ final class Watcher {
 
   private Set<Member> near() {
     Set<Member> chosen = new LinkedHashSet<>();
-    int reach = HEIRS;
+    int reach = HEIRS + (context.loop().nowMs() < reserveUntilMs ? Timing.RESERVES : 0);
     for (int step = 1; step <= reach && step < roster.members().size(); step++) {
       Member member = roster.predecessor(step);
       chosen.add(member);

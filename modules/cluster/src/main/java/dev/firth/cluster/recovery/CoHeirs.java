@@ -1,5 +1,7 @@
 package dev.firth.cluster.recovery;
 
+import static java.util.Comparator.comparingDouble;
+
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Health;
@@ -10,21 +12,29 @@ import dev.firth.cluster.placement.Placement;
 import dev.firth.runtime.Json;
 import dev.firth.store.Stored;
 import dev.firth.wire.TableRef;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The heirs of one incarnation, as one of them sees the others: whose turn a table is, and what
- * they tell each other. It only saves time and work, since anyone can repeat any step.
+ * The heirs of one incarnation, as one of them sees the others. Each table ranks the heirs, and an
+ * heir leaves it to those above it for as long as they say that they are working. This only saves
+ * work, since anyone can repeat any step.
+ *
+ * <p>There is no time to find one heir after another silent. So when a working heir is lost, all
+ * the others begin on its tables, and call in the next nodes on the ring as <i>reserves</i>. Those
+ * read the log, and begin only if a second heir is lost.
  */
 final class CoHeirs {
-  static final String WORD = "takeover";
+  static final String OPERATION = "takeover";
 
   private static final int LEAST_ROOM_PERCENT = 25;
 
@@ -32,34 +42,36 @@ final class CoHeirs {
    * What an heir tells the others.
    *
    * @param end the slot of the log's seal, once that is known
-   * @param claimed the tables that it has just begun on
-   * @param advanced the tables of whose long rescue it has just stored another part
-   * @param recovered the tables that it has just finished
+   * @param working whether it is sealing the log, or has tables that have neither ended nor failed
+   * @param recovered the tables that it has finished since its last report
+   * @param lost the heirs that are known to have fallen silent while they were working
    */
-  record Word(
+  record Report(
       Member from,
       NodeRecord record,
       String etag,
       @Nullable Long end,
-      List<TableRef> claimed,
-      List<TableRef> advanced,
-      List<TableRef> recovered) {}
+      boolean working,
+      List<TableRef> recovered,
+      List<Member> lost) {}
 
-  /** A long rescue at another heir: when that was first heard of, and until when it is awaited. */
-  private record LongRescue(Member heir, long sinceMs, long untilMs) {}
+  /** An heir's last report, and since when it has been working, or not working. */
+  private record Heard(long atMs, boolean working, long sinceMs) {}
 
   private final Context context;
   private final Health health;
   private final Watch watch;
-  private final Map<TableRef, Set<Member>> claimants = new HashMap<>();
+  private final Map<Member, Heard> heard = new LinkedHashMap<>();
   private final Set<TableRef> recovered = new HashSet<>();
-  private final Map<TableRef, LongRescue> longRescues = new HashMap<>();
-  private final Map<TableRef, Long> nextAdvanceWordMs = new HashMap<>();
+  private final Set<Member> lost = new LinkedHashSet<>();
+  private final List<TableRef> unreported = new ArrayList<>();
+  private @Nullable Long seal;
+  private @Nullable Report lastReport;
+  private long reportedMs;
+  private List<Member> lastHeirs = List.of();
 
-  /** This heir no longer claims these, since tries that keep failing must not keep others away. */
-  private final Set<TableRef> failedHere = new HashSet<>();
-
-  private OptionalLong seal = OptionalLong.empty();
+  /** When the log was sealed, or the heirs last changed. */
+  private long changedMs;
 
   CoHeirs(Context context, Health health, Watch watch) {
     this.context = context;
@@ -68,61 +80,59 @@ final class CoHeirs {
   }
 
   /**
-   * How many heirs come before this one for a table. Each comes first for a share of the tables
-   * that follows its room. Two heirs with equal room compare alike whoever has died, so after many
-   * deaths few nodes have to load each table.
+   * Whether this heir ranks highest for a table. Each does for a share of the tables that follows
+   * its room. Two heirs with equal room compare alike whoever has died, so after many deaths few
+   * nodes have to load each table.
    */
-  int rank(TableRef table) {
+  boolean comesFirst(TableRef table) {
+    return first(heirs(), table).filter(context::isSelf).isPresent();
+  }
+
+  /** Whether this node should now begin on a table of the sealed log. */
+  boolean isDue(TableRef table) {
     List<Member> heirs = heirs();
     double own = score(context.self(), table);
-    int before = (int) heirs.stream().filter(heir -> score(heir, table) > own).count();
-    return heirs.contains(context.self()) ? Math.max(before, claimed(table) ? 1 : 0) : heirs.size();
-  }
-
-  /** Whether another heir, which still seems well, has said that it is at work on the table. */
-  boolean claimed(TableRef table) {
-    return !claimants.getOrDefault(table, Set.of()).stream().allMatch(health::suspect);
-  }
-
-  /** Whether any heir that has begun on the table has since fallen silent. */
-  boolean lostAnHeir(TableRef table) {
-    return claimants.getOrDefault(table, Set.of()).stream().anyMatch(health::suspect);
-  }
-
-  /** Until when a table is left to another heir's long rescue of it, if there has been one. */
-  OptionalLong awaitedUntilMs(TableRef table) {
-    LongRescue rescue = longRescues.get(table);
-    if (rescue == null) {
-      return OptionalLong.empty();
+    if (!heirs.contains(context.self())) {
+      return lost.size() > 1 && lostItsHeir(table);
     }
+    return lostItsHeir(table)
+        || heirs.stream().noneMatch(heir -> isWorking(heir) && score(heir, table) > own);
+  }
+
+  /**
+   * Notes the heirs that have fallen silent at work. A long rescue is too dear for all to repeat.
+   */
+  void review() {
+    List<Member> heirs = heirs();
+    if (!heirs.equals(lastHeirs)) {
+      lastHeirs = heirs;
+      changedMs = context.loop().nowMs();
+    }
+    heard.forEach(
+        (heir, last) -> {
+          if (last.working()
+              && last.atMs() - last.sinceMs() < Timing.SILENT_MS
+              && health.suspect(heir)) {
+            lost.add(heir);
+          }
+        });
+  }
+
+  void hear(Report report) {
     long nowMs = context.loop().nowMs();
-    if (health.suspect(rescue.heir()) && nowMs < rescue.untilMs()) {
-      rescue = new LongRescue(rescue.heir(), rescue.sinceMs(), nowMs);
-      longRescues.put(table, rescue);
-    }
-    return OptionalLong.of(rescue.untilMs());
+    long sinceMs =
+        heard.get(report.from()) instanceof Heard last && last.working() == report.working()
+            ? last.sinceMs()
+            : nowMs;
+    heard.put(report.from(), new Heard(nowMs, report.working(), sinceMs));
+    recovered.addAll(report.recovered());
+    lost.addAll(report.lost());
+    seal = report.end() != null ? report.end() : seal;
   }
 
-  void hear(Word word) {
-    for (TableRef table : word.claimed()) {
-      claimants.computeIfAbsent(table, _ -> new HashSet<>()).add(word.from());
-      if (longRescues.containsKey(table)) {
-        await(table, word.from());
-      }
-    }
-    for (TableRef table : word.advanced()) {
-      claimants.computeIfAbsent(table, _ -> new HashSet<>()).add(word.from());
-      await(table, word.from());
-    }
-    recovered.addAll(word.recovered());
-    if (word.end() instanceof Long end) {
-      seal = OptionalLong.of(end);
-    }
-  }
-
-  /** The slot of the log's seal, if another heir has told of it. */
+  /** The slot of the log's seal, if any heir has found it. */
   OptionalLong seal() {
-    return seal;
+    return seal == null ? OptionalLong.empty() : OptionalLong.of(seal);
   }
 
   /** Whether another heir has said that the table's rows are committed and its buckets gone. */
@@ -130,71 +140,74 @@ final class CoHeirs {
     return recovered.contains(table);
   }
 
-  void tellTables(List<TableRef> claimed, List<TableRef> finished) {
-    List<TableRef> firstTries = claimed.stream().filter(t -> !failedHere.contains(t)).toList();
-    if (!firstTries.isEmpty() || !finished.isEmpty()) {
-      tell(null, firstTries, List.of(), finished);
-    }
+  void sealedHere(long end) {
+    seal = end;
+    changedMs = context.loop().nowMs();
   }
 
-  /** Says that these tables are in a queue that is moving, so that no other heir repeats them. */
-  void tellQueued(List<TableRef> tables) {
-    tell(null, List.of(), tables.stream().filter(t -> !failedHere.contains(t)).toList(), List.of());
-  }
-
-  /** Says that this heir's long rescue of a table is getting on, at most once a round. */
-  void tellAdvanced(TableRef table) {
-    long nowMs = context.loop().nowMs();
-    if (nowMs >= nextAdvanceWordMs.getOrDefault(table, nowMs) && !failedHere.contains(table)) {
-      nextAdvanceWordMs.put(table, nowMs + Timing.ROUND_MS);
-      tell(null, List.of(), List.of(table), List.of());
-    }
-  }
-
-  void failedHere(TableRef table) {
-    failedHere.add(table);
-  }
-
-  /** An heir that lost the race for the freeze would need a second trip to learn of it. */
-  void tellFrozen() {
-    tell(null, List.of(), List.of(), List.of());
-  }
-
-  void tellSealed(long end) {
-    if (seal.isEmpty()) {
-      tell(end, List.of(), List.of(), List.of());
-    }
+  void recoveredHere(TableRef table) {
+    unreported.add(table);
   }
 
   /**
-   * The commit that ends a rescue shows no progress, and grows with the files. To start again would
-   * take as long as the heir has spent so far, so it is given that long, and at least a turn.
+   * Tells the others of any change at once, and now and then that this heir is still working.
+   * Nobody waits for a reserve, which tells only what it has finished.
    */
-  private void await(TableRef table, Member heir) {
-    long nowMs = context.loop().nowMs();
-    long sinceMs =
-        longRescues.get(table) instanceof LongRescue known && known.heir().equals(heir)
-            ? known.sinceMs()
-            : nowMs;
-    long untilMs = nowMs + Math.max(Timing.TURN_MS, nowMs - sinceMs);
-    longRescues.put(table, new LongRescue(heir, sinceMs, untilMs));
-  }
-
-  private void tell(
-      @Nullable Long end,
-      List<TableRef> claimed,
-      List<TableRef> advanced,
-      List<TableRef> finished) {
+  void report(boolean working) {
+    if (unreported.isEmpty() && !heirs().contains(context.self())) {
+      return;
+    }
     Stored<NodeRecord> record = watch.record().orElseThrow();
-    byte[] word =
-        Json.write(
-            new Word(
-                context.self(), record.value(), record.etag(), end, claimed, advanced, finished));
-    for (Member heir : heirs()) {
-      if (!context.isSelf(heir)) {
-        var _ = context.peers().call(heir.url(), WORD, word, Timing.TURN_MS);
+
+    Report report =
+        new Report(
+            context.self(),
+            record.value(),
+            record.etag(),
+            seal,
+            working,
+            List.copyOf(unreported),
+            List.copyOf(lost));
+    long nowMs = context.loop().nowMs();
+    if (report.equals(lastReport) && (!working || nowMs - reportedMs < Timing.BEAT_MS)) {
+      return;
+    }
+    lastReport = report;
+    reportedMs = nowMs;
+    unreported.clear();
+    byte[] bytes = Json.write(report);
+    for (Member other : successors(Timing.HEIRS + (lost.isEmpty() ? 0 : Timing.RESERVES))) {
+      if (!context.isSelf(other)) {
+        var _ = context.peers().call(other.url(), OPERATION, bytes, Timing.SILENT_MS);
       }
     }
+  }
+
+  /** After a change, each heir is given time to notice it and to say that it has begun. */
+  private boolean isWorking(Member heir) {
+    long nowMs = context.loop().nowMs();
+    return nowMs - changedMs < Timing.BEAT_MS
+        || (heard.get(heir) instanceof Heard last
+            && last.working()
+            && nowMs - last.atMs() < Timing.SILENT_MS);
+  }
+
+  private boolean lostItsHeir(TableRef table) {
+    return !lost.isEmpty()
+        && first(successors(Timing.HEIRS), table).filter(lost::contains).isPresent();
+  }
+
+  private Optional<Member> first(List<Member> heirs, TableRef table) {
+    return heirs.stream().max(comparingDouble(heir -> score(heir, table)));
+  }
+
+  /** The dead node's nearest successors that seem well, or did when the takeover began. */
+  private List<Member> successors(int most) {
+    return health
+        .successors(watch.member())
+        .filter(next -> lost.contains(next) || !health.suspect(next))
+        .limit(most)
+        .toList();
   }
 
   /** Weighted rendezvous hashing. A full heir keeps some weight, since all may be full. */

@@ -18,7 +18,6 @@ import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.store.Stored;
-import dev.firth.wire.TableRef;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +44,7 @@ public final class Heir {
     this.context = context;
     this.roster = roster;
     this.health = health;
-    Rescue rescue = new Rescue(context, shared, this::rescueAdvanced);
+    Rescue rescue = new Rescue(context, shared);
     this.tools =
         new Takeover.Tools(
             context,
@@ -67,9 +66,9 @@ public final class Heir {
     context
         .peers()
         .serve(
-            CoHeirs.WORD,
+            CoHeirs.OPERATION,
             request -> {
-              hear(Json.read(request, CoHeirs.Word.class));
+              hear(Json.read(request, CoHeirs.Report.class));
               return completedFuture(new byte[0]);
             });
     context.life().repeat(2 * Timing.ROUND_MS, "Clearing away retired nodes", this::clearRetired);
@@ -92,7 +91,7 @@ public final class Heir {
       if (health.suspect(member)
           && watch.record().isPresent()
           && !health.retired(member)
-          && health.heirs(member).contains(context.self())) {
+          && (health.heirs(member).contains(context.self()) || isReserveFor(watch))) {
         Takeover running = takeovers.get(watch);
         next.put(watch, running != null ? running : new Takeover(tools, watch));
       }
@@ -105,26 +104,21 @@ public final class Heir {
     tools.directory().forgetSealedExcept(next.keySet().stream().map(Watch::member).toList());
   }
 
-  private void rescueAdvanced(String incarnation, TableRef table) {
-    takeovers.forEach(
-        (watch, takeover) -> {
-          if (watch.member().id().equals(incarnation)) {
-            takeover.rescueAdvanced(table);
-          }
-        });
+  private boolean isReserveFor(Watch watch) {
+    return takeovers.containsKey(watch) && watch.state() == NodeRecord.State.FROZEN;
   }
 
-  private void hear(CoHeirs.Word word) {
+  private void hear(CoHeirs.Report report) {
+    Member dead = report.record().member();
+    health.watchAsReserve(dead);
     for (Watch watch : health.watches()) {
-      if (watch.member().equals(word.record().member()) && !context.life().over()) {
-        // Word of a live record may be old, and so shows no silence.
-        if (word.record().state() != NodeRecord.State.LIVE) {
-          long nowMs = context.loop().nowMs();
-          watch.saw(new Stored<>(word.record(), word.etag()), nowMs, nowMs);
-        }
+      if (watch.member().equals(dead) && !context.life().over()) {
+        long nowMs = context.loop().nowMs();
+        watch.saw(new Stored<>(report.record(), report.etag()), nowMs, nowMs);
+        takeovers.computeIfAbsent(watch, _ -> new Takeover(tools, watch));
         choose();
         if (takeovers.get(watch) instanceof Takeover takeover) {
-          takeover.hear(word);
+          takeover.hear(report);
           takeover.advance();
         }
       }

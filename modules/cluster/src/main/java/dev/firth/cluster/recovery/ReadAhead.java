@@ -217,7 +217,6 @@ final class ReadAhead {
     }
     Map<TableRef, List<Part>> ours = ours(parts);
     ours.keySet().removeAll(begun.keySet());
-    others.tellTables(List.copyOf(ours.keySet()), List.of());
     ours.forEach((table, its) -> begun.put(table, beginRescue(table, Outcomes.certain(its))));
   }
 
@@ -272,7 +271,7 @@ final class ReadAhead {
         .retainAll(
             byTable.keySet().stream()
                 .sorted(TableRecovery.byDeadline(parts))
-                .filter(table -> others.rank(table) == 0)
+                .filter(table -> others.comesFirst(table))
                 .limit(RecoveryQueue.STEPS_AT_ONCE)
                 .collect(toSet()));
     return byTable;

@@ -38,7 +38,6 @@ final class RecoveryQueue {
   private final Gate steps = new Gate(STEPS_AT_ONCE);
   private final Gate wanted = new Gate(WANTED_AT_ONCE);
   private final Map<TableRef, Entry> entries = new HashMap<>();
-  private int waiting;
 
   RecoveryQueue(Loop loop) {
     this.loop = loop;
@@ -48,8 +47,7 @@ final class RecoveryQueue {
   <T> CompletableFuture<T> run(TableRef table, Supplier<CompletableFuture<T>> step) {
     Entry entry = entries.computeIfAbsent(table, _ -> new Entry());
     CompletableFuture<Void> turn = entry.hurried.copy();
-    waiting++;
-    CompletableFuture<T> result = turn.thenRun(() -> waiting--).thenCompose(_ -> step.get());
+    CompletableFuture<T> result = turn.thenCompose(_ -> step.get());
     if (!turn.isDone()) {
       var _ = steps.run(1, () -> turn.complete(null) ? holdPlace(result) : Futures.done());
     }
@@ -75,11 +73,6 @@ final class RecoveryQueue {
     if (entries.remove(table) instanceof Entry entry) {
       entry.ended.complete(null);
     }
-  }
-
-  /** Whether any step is waiting for its turn. */
-  boolean isBackedUp() {
-    return waiting > 0;
   }
 
   private CompletableFuture<Void> holdPlace(CompletableFuture<?> until) {

@@ -3,7 +3,6 @@ package dev.firth.cluster.recovery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
-import dev.firth.cluster.Stage;
 import dev.firth.cluster.flush.FlushWriter;
 import dev.firth.cluster.flush.LogFlushWriter;
 import dev.firth.cluster.flush.SharedFlushes;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -30,7 +28,6 @@ import java.util.stream.Stream;
  * the log's own writer among them: the head's offsets take each row from only one.
  */
 final class Rescue {
-  private static final long SLOW_MS = 2_000;
 
   /**
    * A rescue up to its commit.
@@ -55,23 +52,12 @@ final class Rescue {
   /** Bounds the rows in memory, over all the logs that this node is rescuing. */
   private final Gate memory;
 
-  private final BiConsumer<String, TableRef> advanced;
-  private final Stage running;
-
   /** By incarnation and table, when the oldest row that the head lacked was logged. */
   private final Map<String, Map<TableRef, Long>> oldestWallMs = new HashMap<>();
 
-  private long slowUntilMs = Long.MIN_VALUE;
-
-  /**
-   * {@code advanced} is given the log's incarnation and the table whenever a rescue of many files
-   * or many pieces has stored one more.
-   */
-  Rescue(Context context, SharedFlushes shared, BiConsumer<String, TableRef> advanced) {
-    this.advanced = advanced;
+  Rescue(Context context, SharedFlushes shared) {
     this.context = context;
     this.shared = shared;
-    this.running = new Stage(context.loop(), SLOW_MS);
     this.writer = new LogFlushWriter(context);
     this.memory = new Gate(context.bufferBytes() / 3);
   }
@@ -81,7 +67,7 @@ final class Rescue {
    * be sealed yet.
    */
   CompletableFuture<Begun> begin(DeadLog log, TableRef table, List<Part> parts) {
-    return running.during(context.streams().load(table)).thenApply(head -> begin(log, head, parts));
+    return context.streams().load(table).thenApply(head -> begin(log, head, parts));
   }
 
   /** Answers with a head that covers the parts, or with nothing if the table has been dropped. */
@@ -109,15 +95,6 @@ final class Rescue {
         .streams()
         .load(table)
         .thenAccept(head -> head.ifPresent(_ -> shared.requireWritable(table)));
-  }
-
-  /**
-   * Whether rescues here are slow now, or were a moment ago. It is asked several times a second.
-   */
-  boolean slow() {
-    long nowMs = context.loop().nowMs();
-    slowUntilMs = running.behind() ? nowMs + SLOW_MS : slowUntilMs;
-    return nowMs < slowUntilMs;
   }
 
   /** The age of the oldest row that is still to be rescued, or 0. */
@@ -160,9 +137,9 @@ final class Rescue {
       StreamTable head, DeadLog log, List<Flush> flushes, Records records) {
     boolean followsOthers =
         records.earlier().stream().anyMatch(end -> head.committed(end.bucket()) < end.offset());
-    CompletableFuture<Optional<StreamTable>> answer =
-        context.streams().rescue(head.ref(), flushes, log.incarnation(), records.ends());
-    return (followsOthers ? answer : running.during(answer))
+    return context
+        .streams()
+        .rescue(head.ref(), flushes, log.incarnation(), records.ends())
         .thenCompose(
             next -> {
               List<Long> offsets = next.map(StreamTable::committed).orElse(null);
@@ -182,18 +159,10 @@ final class Rescue {
 
   private CompletableFuture<List<Flush>> flushes(StreamTable head, DeadLog log, List<Part> parts) {
     List<List<Part>> pieces = pieces(head, parts);
-    return running.during(
-        Futures.map(
-            pieces,
-            piece ->
-                (piece.equals(pieces.getFirst())
-                    ? flush(head, log, piece)
-                    : share(head, log, piece)
-                        .thenApply(
-                            flush -> {
-                              advanced.accept(log.incarnation(), head.ref());
-                              return flush;
-                            }))));
+    return Futures.map(
+        pieces,
+        piece ->
+            piece.equals(pieces.getFirst()) ? flush(head, log, piece) : share(head, log, piece));
   }
 
   /** A hot table's rows are getting old, so other nodes write its further pieces meanwhile. */
@@ -247,8 +216,7 @@ final class Rescue {
         piece.stream().mapToLong(Part::length).sum(),
         () -> {
           shared.requireWritable(head.ref());
-          return writer.write(
-              head, log, piece, from, () -> advanced.accept(log.incarnation(), head.ref()));
+          return writer.write(head, log, piece, from);
         });
   }
 }

@@ -11,7 +11,6 @@ import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.cluster.directory.BucketRecords.Read;
 import dev.firth.cluster.directory.Directory;
 import dev.firth.cluster.log.Tail;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.placement.BucketLoad;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
@@ -21,12 +20,11 @@ import dev.firth.tables.head.Evidence;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -44,12 +42,6 @@ import org.slf4j.LoggerFactory;
 final class SealedLog {
   private static final Logger LOG = LoggerFactory.getLogger(SealedLog.class);
 
-  /** How long a table is left to an heir that has not said that it is at work on it. */
-  private static final long UNCLAIMED_TURN_MS = 2 * Timing.ROUND_MS;
-
-  /** How often the other heirs hear that this one's queue is moving. */
-  private static final long QUEUE_WORD_MS = Timing.TURN_MS / 3;
-
   private enum Phase {
     WAITING,
     RUNNING,
@@ -65,17 +57,15 @@ final class SealedLog {
   private final CoHeirs others;
   private final Member dead;
   private final long startMs;
-  private final long sealedMs;
+
   private final String cause;
   private final Map<TableRef, Phase> phases = new LinkedHashMap<>();
   private final CompletableFuture<Map<BucketLoad.Key, Member>> successors;
-  private final List<TableRef> untold = new ArrayList<>();
+  private final Set<TableRef> failedOnce = new HashSet<>();
   private final RecoveryQueue queue;
   private ReadAhead source;
   private ReadAhead.Contents contents;
   private long rereadMs = Long.MIN_VALUE;
-  private long queueWordMs = Long.MIN_VALUE;
-  private boolean rescuedSinceWord;
   private int handingOn;
   private int handedOn;
 
@@ -93,7 +83,6 @@ final class SealedLog {
     this.source = source;
     this.contents = contents;
     this.startMs = startMs;
-    this.sealedMs = context.loop().nowMs();
     this.cause = cause;
     this.queue = new RecoveryQueue(context.loop());
     contents.tables().forEach(table -> phases.put(table.ref(), Phase.WAITING));
@@ -120,22 +109,15 @@ final class SealedLog {
             tools.rescue().recovered(dead.id(), table);
           }
         });
-    List<TableRecovery> due = waiting().stream().filter(table -> ourTurn(table.ref())).toList();
-    others.tellTables(due.stream().map(TableRecovery::ref).toList(), List.copyOf(untold));
-    untold.clear();
-    due.forEach(this::start);
+    waiting().stream()
+        .filter(table -> source.hasBegun(table.ref()) || others.isDue(table.ref()))
+        .toList()
+        .forEach(this::start);
+    // Tries that keep failing must not keep the other heirs away.
+    others.report(!failedOnce.containsAll(tablesIn(Phase.RUNNING)));
     tools.directory().wanted().listen(dead, queue::want);
-    maybeTellOfQueue();
     source.seekVerdict();
     maybeReadAgain();
-  }
-
-  private void maybeTellOfQueue() {
-    if (queue.isBackedUp() && rescuedSinceWord && context.loop().nowMs() >= queueWordMs) {
-      queueWordMs = context.loop().nowMs() + QUEUE_WORD_MS;
-      rescuedSinceWord = false;
-      others.tellQueued(tablesIn(Phase.RUNNING));
-    }
   }
 
   private List<TableRef> tablesIn(Phase phase) {
@@ -144,26 +126,6 @@ final class SealedLog {
 
   private List<TableRecovery> waiting() {
     return contents.tables().stream().filter(t -> phases.get(t.ref()) == Phase.WAITING).toList();
-  }
-
-  private boolean ourTurn(TableRef table) {
-    if (source.hasBegun(table)) {
-      return true;
-    }
-    int rank = others.rank(table);
-    long nowMs = context.loop().nowMs();
-    OptionalLong awaitedUntilMs = others.awaitedUntilMs(table);
-    if (awaitedUntilMs.isPresent()) {
-      return nowMs >= awaitedUntilMs.getAsLong() + rank * UNCLAIMED_TURN_MS;
-    }
-    // While rescues are slow here the others' are too, and repeating them would slow all.
-    if (tools.rescue().slow() || queue.isBackedUp()) {
-      return nowMs - startMs >= 2 * Timing.TURN_MS * rank;
-    }
-    // There is no time to find one heir after another silent, so all that are left go at once.
-    return others.lostAnHeir(table)
-        || nowMs - startMs >= rank * Timing.TURN_MS
-        || (!others.claimed(table) && nowMs - sealedMs >= rank * UNCLAIMED_TURN_MS);
   }
 
   /**
@@ -212,7 +174,7 @@ final class SealedLog {
     Futures.on(
         recoverInTurn(table).whenComplete((_, _) -> queue.ended(table.ref())),
         _ -> {
-          untold.add(table.ref());
+          others.recoveredHere(table.ref());
           phases.put(table.ref(), Phase.DONE);
         },
         error -> {
@@ -225,7 +187,7 @@ final class SealedLog {
                 dead.name(),
                 "" + error);
           }
-          others.failedHere(table.ref());
+          failedOnce.add(table.ref());
           phases.put(table.ref(), Phase.FAILED);
         });
   }
@@ -239,11 +201,7 @@ final class SealedLog {
                 others.recovered(table.ref())
                     ? completedFuture(new Rescued(Futures.done()))
                     : recover(table))
-        .thenCompose(
-            rescued -> {
-              rescuedSinceWord = true;
-              return rescued.handedOn();
-            });
+        .thenCompose(Rescued::handedOn);
   }
 
   /** What is still in the queue when the takeover has ended makes no requests. */

@@ -13,7 +13,6 @@ import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Stored;
-import dev.firth.wire.TableRef;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -96,6 +95,7 @@ final class Takeover {
     if (context.life().over() || context.loop().nowMs() < notBeforeMs) {
       return;
     }
+    others.review();
     switch (state) {
       case Suspected(ReadAhead log) -> {
         if (watch.state() == NodeRecord.State.LIVE) {
@@ -111,21 +111,18 @@ final class Takeover {
           swap(NodeRecord.State.RETIRED, Progress.retired(log.end()));
         }
       }
-      case Frozen _, Retired _ -> {}
+      case Frozen _ -> others.report(true);
+      case Retired _ -> {}
     }
   }
 
-  /** Takes in another heir's word. If that has sealed the log, this one's try is not awaited. */
-  void hear(CoHeirs.Word word) {
+  /** Takes in another heir's report. If that has sealed the log, this one's try is not awaited. */
+  void hear(CoHeirs.Report report) {
     boolean knewOfSeal = others.seal().isPresent();
-    others.hear(word);
+    others.hear(report);
     if (!knewOfSeal && others.seal().isPresent() && state instanceof Frozen(ReadAhead log)) {
       seal(log);
     }
-  }
-
-  void rescueAdvanced(TableRef table) {
-    others.tellAdvanced(table);
   }
 
   private ReadAhead readAfresh() {
@@ -150,12 +147,14 @@ final class Takeover {
   private void seal(ReadAhead log) {
     state = new Frozen(log);
     sealedBy = record().value().progress();
+    // An heir that lost the race for the freeze would need a second trip to learn of it.
+    others.report(true);
     Futures.on(
         log.seal(record().value().progress()),
         contents -> {
           if (state instanceof Frozen(ReadAhead current) && current == log) {
             state = new Sealed(new SealedLog(tools, others, log, contents, startMs, cause));
-            others.tellSealed(contents.end());
+            others.sealedHere(contents.end());
             advance();
           }
         },
@@ -180,7 +179,6 @@ final class Takeover {
         seen -> {
           watch.saw(seen, sentMs, context.loop().nowMs());
           if (watch.state() == NodeRecord.State.FROZEN && state instanceof Suspected) {
-            others.tellFrozen();
             advance();
           }
           swapping = from.equals(swapping) ? null : swapping;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
@@ -96,9 +97,17 @@ final class Candidates {
     return first;
   }
 
-  /** Asks the first few all at once, so that several dead ones cost no more time than one. */
+  /** Asks the first few all at once. Once another node has answered, the rest get a trip more. */
   private List<Probe> probe(List<Peer> order) {
-    return order.stream().limit(PROBED).map(peer -> new Probe(peer, probe(peer))).toList();
+    List<Probe> probes =
+        order.stream().limit(PROBED).map(peer -> new Probe(peer, probe(peer).copy())).toList();
+    Runnable giveUp = () -> probes.forEach(probe -> probe.answer().cancel(false));
+    for (Probe probe : probes) {
+      if (!probe.peer().equals(owners.self())) {
+        Futures.on(probe.answer(), _ -> loop.schedule(Timing.TRIP_MS, giveUp), _ -> {});
+      }
+    }
+    return probes;
   }
 
   private CompletableFuture<Answer> probe(Peer peer) {
