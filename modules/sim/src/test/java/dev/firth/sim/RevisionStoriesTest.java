@@ -17,6 +17,7 @@ import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
+import dev.firth.wire.Timeouts;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -143,7 +144,12 @@ final class RevisionStoriesTest {
   /** A node that was paused with the request in hand asks for it again. Only one is paused. */
   private static Api.Reply change(Story story) {
     Api.Reply reply = sendChange(story);
-    return reply.body().toString().contains("was held up") ? sendChange(story) : reply;
+    if (!reply.body().toString().contains("was held up")) {
+      return reply;
+    }
+    // The retry may meet the same node, which refuses changes for so long after it wakes.
+    story.world.run(Timeouts.SILENT_MS);
+    return sendChange(story);
   }
 
   private static Api.Reply sendChange(Story story) {

@@ -61,18 +61,6 @@ class TimeLimitStoriesTest {
         .isEmpty();
   }
 
-  /** Every seed once missed the limit. The test after this shows that a few still do. */
-  @Test
-  void mostRunsKeepTheirTimeThoughTheStoreRefusesMostRequests() {
-    long[] lagsMs =
-        LongStream.range(0, SEEDS)
-            .map(seed -> longestLagMsWhileRequestsFail(seed, 0.7, 100))
-            .sorted()
-            .toArray();
-
-    assertThat(lagsMs[SEEDS * 2 / 3]).isLessThanOrEqualTo(VISIBLE_MS);
-  }
-
   @Test
   void rowsAreVisibleInTimeThoughTheStoreRefusesMostRequests() {
     assertWithin(VISIBLE_MS, MANY_SEEDS, seed -> longestLagMsWhileRequestsFail(seed, 0.7, 100));
@@ -220,8 +208,9 @@ class TimeLimitStoriesTest {
   }
 
   private static void assertWithin(long limitMs, int seeds, LongUnaryOperator story) {
-    for (long seed = 0; seed < seeds; seed++) {
-      assertThat(story.applyAsLong(seed))
+    long[] delaysMs = LongStream.range(0, seeds).parallel().map(story).toArray();
+    for (int seed = 0; seed < seeds; seed++) {
+      assertThat(delaysMs[seed])
           .as("the longest delay in ms, with seed %d", seed)
           .isLessThanOrEqualTo(limitMs);
     }
