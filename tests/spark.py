@@ -4,7 +4,7 @@ import contextlib
 import fcntl
 import os
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -48,7 +48,9 @@ def iceberg_jars() -> list[str]:
 
 
 @contextlib.contextmanager
-def spark_session(cluster: DevCluster) -> Iterator[Any]:
+def spark_session(
+    cluster: DevCluster, properties: Mapping[str, str] | None = None
+) -> Iterator[Any]:
     builder = pytest.importorskip("pyspark.sql").SparkSession.builder
     environment = {**clean_environment(), **cluster.environment(), "JAVA_HOME": java_home()}
     jars = iceberg_jars()  # Maven does not start on Spark's JDK.
@@ -77,6 +79,7 @@ def spark_session(cluster: DevCluster) -> Iterator[Any]:
             f"{catalog}.s3.path-style-access": "true",
             f"{catalog}.s3.access-key-id": cluster.store["access_key"],
             f"{catalog}.s3.secret-access-key": cluster.store["secret_key"],
+            **{f"{catalog}.{name}": value for name, value in (properties or {}).items()},
         }
         session = builder.master("local[2]").config(map=settings).getOrCreate()
     try:

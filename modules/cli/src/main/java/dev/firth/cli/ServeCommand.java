@@ -63,6 +63,12 @@ final class ServeCommand implements Callable<Integer> {
   @Mixin StoreOptions store = new StoreOptions();
 
   @Option(
+      names = "--reader-endpoint",
+      paramLabel = "URL",
+      description = "The store's address that the catalog gives its clients (--endpoint).")
+  @Nullable URI readerEndpoint;
+
+  @Option(
       names = "--sse",
       paramLabel = "ALGORITHM",
       description = "Ask for server-side encryption: AES256, aws:kms or aws:kms:dsse.")
@@ -158,8 +164,9 @@ final class ServeCommand implements Callable<Integer> {
   private Map<String, String> readerConfig() {
     Map<String, String> config =
         new TreeMap<>(Map.of("s3.region", store.region, "client.region", store.region));
-    if (store.endpoint != null) {
-      config.put("s3.endpoint", store.endpoint.toString());
+    URI endpoint = readerEndpoint == null ? store.endpoint : readerEndpoint;
+    if (endpoint != null) {
+      config.put("s3.endpoint", endpoint.toString());
       config.put("s3.path-style-access", "true");
     }
     config.putAll(new Encryption(sse, sseKmsKeyId).properties());

@@ -43,7 +43,8 @@ public final class Tables {
   /**
    * Also registers the committer's operations with the peers.
    *
-   * @param readerConfig what an Iceberg client needs to reach the store, sent with each table
+   * @param readerConfig what an Iceberg client needs to reach the store, sent as the catalog's
+   *     defaults
    * @param memoryBytes for what is cached of tables
    * @param graceMs how long a file outlives the last version that reaches it
    */

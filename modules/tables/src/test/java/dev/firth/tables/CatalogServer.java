@@ -14,11 +14,14 @@ import java.net.URI;
 import java.net.URLDecoder;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a test node's catalog on loopback, for Iceberg's own REST client. */
 final class CatalogServer implements AutoCloseable {
@@ -28,6 +31,11 @@ final class CatalogServer implements AutoCloseable {
 
   /** Runs just before each commit is handled, to let the streams get in first. */
   volatile Runnable beforeCommit = () -> {};
+
+  /** If set, each change's first answer is replaced by a 502, and this runs before the repeat. */
+  volatile @Nullable Runnable afterLostAnswer;
+
+  private final Set<String> keysSeen = new HashSet<>();
 
   CatalogServer(TestCluster cluster, int node) throws IOException {
     this.cluster = cluster;
@@ -81,6 +89,12 @@ final class CatalogServer implements AutoCloseable {
           cluster
               .node(node)
               .handle(new ApiRequest(method, path, query, headers, body, Access.OPEN));
+      if (afterLostAnswer instanceof Runnable meanwhile
+          && (method.equals("POST") || method.equals("DELETE"))
+          && keysSeen.add(headers.get("idempotency-key"))) {
+        meanwhile.run();
+        response = new ApiResponse(502, Map.of(), new byte[0]);
+      }
       response.headers().forEach(exchange.getResponseHeaders()::set);
       boolean empty = response.body().length == 0 || method.equals("HEAD");
       exchange.sendResponseHeaders(response.status(), empty ? -1 : response.body().length);

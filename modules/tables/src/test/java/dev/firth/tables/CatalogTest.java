@@ -51,7 +51,9 @@ final class CatalogTest {
 
     JsonNode loaded = json(node.load(Map.of("if-none-match", etag)));
     assertThat(loaded.at("/metadata/last-sequence-number").asLong()).isEqualTo(1);
-    assertThat(loaded.at("/config/s3.region").asText()).isEqualTo("here");
+    assertThat(loaded.get("config")).as("it would override a reader's own settings").isEmpty();
+    assertThat(json(node.call("GET", "v1/config", "")).at("/defaults/s3.region").asText())
+        .isEqualTo("here");
   }
 
   @Test

@@ -199,4 +199,8 @@ abstract class HistoryFixture {
     scan.planFiles().forEach(task -> files.add(task.file().location()));
     return files;
   }
+
+  List<String> leaseKeys() {
+    return cluster.store.keys(Keys.table(table.ref().uuid()) + "_consumers/");
+  }
 }

@@ -167,6 +167,8 @@ final class HistoryTest extends HistoryFixture {
         cluster.trickle(table, 2);
       }
     }
+    // The library polls before it commits, and its lease would keep the last commits anyway.
+    cluster.store.memory.delete(leaseKeys()).join();
     cluster.trickle(table, 30);
 
     assertThat(SnapshotUtil.currentAncestors(cluster.read()))

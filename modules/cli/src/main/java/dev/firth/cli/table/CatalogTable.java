@@ -6,7 +6,6 @@ import dev.firth.client.Catalog;
 import dev.firth.runtime.Json;
 import dev.firth.wire.TableName;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -21,6 +20,7 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.rest.responses.ConfigResponseParser;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponseParser;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogTable implements TableOperations {
   private final Api api;
   private final String path;
-  private final Map<String, String> storeProperties;
+  private final Map<String, String> storeOverrides;
   private TableMetadata current;
   private @Nullable FileIO io;
 
@@ -41,8 +41,7 @@ public final class CatalogTable implements TableOperations {
     path = Catalog.pathOf(name);
     LoadTableResponse loaded = LoadTableResponseParser.fromJson(api.get(path));
     current = loaded.tableMetadata();
-    storeProperties = new HashMap<>(loaded.config());
-    storeProperties.putAll(storeOverrides);
+    this.storeOverrides = storeOverrides;
   }
 
   /** The overrides are properties of {@link S3FileIO}, and replace those that the catalog gives. */
@@ -77,8 +76,10 @@ public final class CatalogTable implements TableOperations {
   @Override
   public synchronized FileIO io() {
     if (io == null) {
+      Map<String, String> properties =
+          ConfigResponseParser.fromJson(api.get("/iceberg/v1/config")).merge(storeOverrides);
       io = new S3FileIO();
-      io.initialize(storeProperties);
+      io.initialize(properties);
     }
     return io;
   }

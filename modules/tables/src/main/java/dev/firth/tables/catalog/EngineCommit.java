@@ -64,11 +64,9 @@ final class EngineCommit {
   /**
    * What the engine sent.
    *
-   * @param id makes a repeat of it change nothing
    * @param rebases whether the engine needs a {@link Rebase} when its commit is stale
    */
-  record Request(
-      OutsideCommit commit, String json, @Nullable UUID id, Sender sender, boolean rebases) {}
+  record Request(OutsideCommit commit, String json, Sender sender, boolean rebases) {}
 
   EngineCommit(
       Context context,
@@ -93,6 +91,7 @@ final class EngineCommit {
     var _ = context.heads().cached(name).head().visible().map(table -> checkFiles(table.uuid()));
     return read()
         .thenCompose(this::attempt)
+        .exceptionallyCompose(this::refuseEveryCopy)
         .thenCompose(
             head ->
                 Futures.both(
@@ -105,11 +104,8 @@ final class EngineCommit {
 
   private CompletableFuture<Head> attempt(Head head) {
     Head.Table table = TableCalls.visible(name, head);
-    Change.Once once =
-        request.id() == null
-            ? Change.Once.after(head, context.loop())
-            : new Change.Once(request.id().toString(), head.applied().count());
-    if (head.applied().latest().contains(once.id())) {
+    Change.Once once = Change.Once.after(head, context.loop(), request.sender().requestId());
+    if (head.applied().has(once.id())) {
       return completedFuture(head);
     }
     if (!writersAwaited && doublesAgain(table.progress())) {
@@ -140,6 +136,46 @@ final class EngineCommit {
               var _ = awaitDoubling(head);
               return TableCalls.isConflict(error) ? maybeRetry(table, error) : failedFuture(error);
             });
+  }
+
+  /**
+   * An engine deletes the files of a commit that is refused. Another node may still be working on a
+   * copy of the request, so the refusal stands only once no copy can be made.
+   */
+  private CompletableFuture<Head> refuseEveryCopy(Throwable error) {
+    IdempotencyKey key = request.sender().key().orElse(null);
+    if (key == null
+        || !(Futures.cause(error) instanceof FirthException refusal)
+        || refusal.code().retry()
+        || refusal.code() == ErrorCode.NOT_FOUND) {
+      return failedFuture(error);
+    }
+    Head latest = commits.latest(name);
+    Change withdraw =
+        new Change.Withdraw(Change.Once.after(latest, context.loop(), key.requestId()));
+    return (isStaleForGood(latest) ? completedFuture(latest) : commits.submit(name, withdraw))
+        .thenApply(
+            head -> {
+              if (head.applied().has(key.requestId())) {
+                return head;
+              }
+              throw key.hasExpired(context.loop().wallMs())
+                  ? new FirthException(
+                      ErrorCode.UNAVAILABLE,
+                      "The Idempotency-Key is too old to tell whether an earlier copy of this commit was made. "
+                          + refusal.getMessage())
+                  : refusal;
+            });
+  }
+
+  /** The usual refusal needs no swap: in a table that takes streams, main only moves forward. */
+  private boolean isStaleForGood(Head head) {
+    return !request.rebases()
+        && head.visible()
+            .filter(table -> table.progress().buckets() > 0 && !table.history().tail().isEmpty())
+            .filter(
+                table -> request.commit().requiresOtherMain(table.history().tail().getLast().id()))
+            .isPresent();
   }
 
   private boolean doublesAgain(Progress progress) {
@@ -214,7 +250,14 @@ final class EngineCommit {
       return failedFuture(conflict);
     }
     List<Snapshot> snapshots = request.commit().addedSnapshots();
-    Rebase rebase = new Rebase(context, commits, name, snapshots, request.sender()::mayHaveGivenUp);
+    Rebase rebase =
+        new Rebase(
+            context,
+            commits,
+            name,
+            snapshots,
+            request.sender()::mayHaveGivenUp,
+            request.sender().requestId());
     return checkFiles(tried.uuid())
         .thenCompose(_ -> rebase.run(tried))
         .thenCompose(

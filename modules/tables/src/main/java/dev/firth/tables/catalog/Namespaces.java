@@ -12,6 +12,7 @@ import dev.firth.store.Swap;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Refusals;
 import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.RequestIds;
 import dev.firth.tables.head.Waves;
 import dev.firth.wire.TableName;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.NamespaceNotEmptyException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
@@ -37,13 +39,22 @@ final class Namespaces {
    * A namespace's record.
    *
    * @param properties null once it has been dropped
+   * @param requests see {@link RequestIds}
    */
   private record Stored(
-      int format, long counter, String nonce, @Nullable Map<String, String> properties) {}
+      int format,
+      long counter,
+      String nonce,
+      @Nullable Map<String, String> properties,
+      @Nullable Map<String, Long> requests) {}
 
-  /** The properties that should follow some others. Empty stands for no namespace. */
+  /**
+   * The properties that should follow some others. Empty stands for no namespace. It may also
+   * change the IDs of requests that the record remembers.
+   */
   private interface Edit {
-    Optional<Map<String, String>> apply(Optional<Map<String, String>> properties);
+    Optional<Map<String, String>> apply(
+        Optional<Map<String, String>> properties, Map<String, Long> requests);
   }
 
   private final Context context;
@@ -70,15 +81,17 @@ final class Namespaces {
       throw Refusals.badName(name);
     }
     Edit create =
-        found -> {
-          if (found.isPresent()) {
-            throw taken(name);
-          }
-          sender.requireWaiting();
-          return Optional.of(properties);
-        };
+        once(
+            sender,
+            found -> {
+              if (found.isPresent()) {
+                throw taken(name);
+              }
+              return Optional.of(properties);
+            });
     return exists(name)
-        .thenCompose(exists -> exists ? failedFuture(taken(name)) : edit(name, create));
+        .thenCompose(exists -> exists ? failedFuture(taken(name)) : edit(name, create))
+        .exceptionallyCompose(error -> unlessMade(name, sender, error));
   }
 
   /** A lost record is left missing, as an empty one would hide the loss of its properties. */
@@ -88,7 +101,7 @@ final class Namespaces {
             exists ->
                 exists
                     ? Futures.done()
-                    : edit(name, found -> found.or(() -> Optional.of(Map.of()))));
+                    : edit(name, (found, _) -> found.or(() -> Optional.of(Map.of()))));
   }
 
   /** Answers with the earlier properties. This is also how a lost record is written anew. */
@@ -99,17 +112,18 @@ final class Namespaces {
             before ->
                 edit(
                         name,
-                        found -> {
-                          Map<String, String> properties =
-                              new TreeMap<>(
-                                  before.isEmpty()
-                                      ? found.orElse(Map.of())
-                                      : found.orElseThrow(() -> missing(name)));
-                          properties.putAll(updates);
-                          properties.keySet().removeAll(removals);
-                          sender.requireWaiting();
-                          return Optional.of(properties);
-                        })
+                        once(
+                            sender,
+                            found -> {
+                              Map<String, String> properties =
+                                  new TreeMap<>(
+                                      before.isEmpty()
+                                          ? found.orElse(Map.of())
+                                          : found.orElseThrow(() -> missing(name)));
+                              properties.putAll(updates);
+                              properties.keySet().removeAll(removals);
+                              return Optional.of(properties);
+                            }))
                     .thenApply(_ -> before.orElse(Map.of())));
   }
 
@@ -122,21 +136,53 @@ final class Namespaces {
         .thenCompose(
             properties ->
                 requireEmpty(name)
-                    .thenCompose(
-                        _ ->
-                            edit(
-                                name,
-                                _ -> {
-                                  sender.requireWaiting();
-                                  return Optional.empty();
-                                }))
+                    .thenCompose(_ -> edit(name, once(sender, _ -> Optional.empty())))
                     .thenCompose(
                         _ ->
                             requireEmpty(name)
                                 .exceptionallyCompose(
                                     error ->
-                                        edit(name, found -> found.or(() -> Optional.of(properties)))
-                                            .thenCompose(_ -> failedFuture(error)))));
+                                        edit(name, undoDrop(sender, properties))
+                                            .thenCompose(_ -> failedFuture(error)))))
+        .exceptionallyCompose(error -> unlessMade(name, sender, error));
+  }
+
+  private static Edit undoDrop(Sender sender, Map<String, String> properties) {
+    return (found, requests) -> {
+      sender.key().ifPresent(key -> requests.remove(key.requestId()));
+      return found.or(() -> Optional.of(properties));
+    };
+  }
+
+  /** Makes a change while its client waits, unless an earlier copy of the request has made it. */
+  private Edit once(Sender sender, UnaryOperator<Optional<Map<String, String>>> change) {
+    return (found, requests) -> {
+      if (sender.requestId() instanceof String id
+          && requests.putIfAbsent(id, context.loop().wallMs()) != null) {
+        return found;
+      }
+      Optional<Map<String, String>> changed = change.apply(found);
+      sender.requireWaiting();
+      return changed;
+    };
+  }
+
+  /** A request may fail only because an earlier copy of it has succeeded. */
+  private CompletableFuture<Void> unlessMade(String name, Sender sender, Throwable error) {
+    String id = sender.requestId();
+    if (id == null || !Keys.isNamespace(name)) {
+      return failedFuture(error);
+    }
+    return context
+        .storage()
+        .get(Keys.namespace(name))
+        .thenCompose(
+            blob -> requests(parse(blob)).containsKey(id) ? Futures.done() : failedFuture(error));
+  }
+
+  private Map<String, Long> requests(Optional<Stored> stored) {
+    return RequestIds.recent(
+        stored.map(Stored::requests).orElse(Map.of()), context.loop().wallMs());
   }
 
   /** The namespaces one level below a parent, or below the root if that is empty. */
@@ -260,13 +306,15 @@ final class Namespaces {
   private CompletableFuture<Void> edit(String name, Optional<Blob> blob, Edit edit) {
     Optional<Stored> stored = parse(blob);
     Optional<Map<String, String>> before = stored.map(Stored::properties);
-    Optional<Map<String, String>> after = edit.apply(before);
+    Map<String, Long> requests = requests(stored);
+    Optional<Map<String, String>> after = edit.apply(before, requests);
     if (after.equals(before)) {
       return Futures.done();
     }
     long counter = stored.map(Stored::counter).orElse(0L) + 1;
     byte[] bytes =
-        Json.write(new Stored(FORMAT, counter, context.loop().nonce(), after.orElse(null)));
+        Json.write(
+            new Stored(FORMAT, counter, context.loop().nonce(), after.orElse(null), requests));
     return context
         .storage()
         .swap(Keys.namespace(name), blob.map(Blob::etag).orElse(null), bytes)

@@ -9,6 +9,7 @@ import dev.firth.runtime.api.ApiResponse;
 import dev.firth.tables.commit.BoundsMender;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
+import dev.firth.tables.head.RequestIds;
 import dev.firth.tables.history.Thinner;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -23,6 +24,7 @@ import org.apache.iceberg.exceptions.NamespaceNotEmptyException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.UnprocessableEntityException;
 import org.apache.iceberg.rest.Endpoint;
+import org.apache.iceberg.rest.ResourcePaths;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,7 @@ public final class RestCatalog implements ApiHandler {
   private record Problem(String message, String type, int code) {}
 
   private final Map<Endpoint, Call> calls = new LinkedHashMap<>();
+  private final List<String> standardEndpoints;
   private final Loads loads;
   private final Map<String, String> readerConfig;
 
@@ -49,7 +52,8 @@ public final class RestCatalog implements ApiHandler {
       long memoryBytes,
       long graceMs) {
     this.readerConfig = readerConfig;
-    loads = new Loads(context, commits, thinner, mender, readerConfig, memoryBytes);
+    ConsumerCalls consumers = new ConsumerCalls(context);
+    loads = new Loads(context, commits, thinner, mender, consumers, memoryBytes);
     Namespaces stored = new Namespaces(context);
     NamespaceCalls namespaces = new NamespaceCalls(stored, context.root());
     Statements statements = new Statements(context, commits, graceMs);
@@ -70,6 +74,14 @@ public final class RestCatalog implements ApiHandler {
         Endpoint.V1_UPDATE_NAMESPACE, r -> namespaces.update(namespace(r), r, tables.sender(r)));
     calls.put(
         Endpoint.V1_DELETE_NAMESPACE, r -> namespaces.drop(namespace(r), r, tables.sender(r)));
+    standardEndpoints = calls.keySet().stream().map(Endpoint::toString).toList();
+    String all = ResourcePaths.V1_TABLE + "/consumers";
+    String one = all + "/{consumer}";
+    calls.put(Endpoint.create("GET", all), r -> consumers.list(table(r), r));
+    calls.put(
+        Endpoint.create("PUT", one), r -> consumers.setPosition(table(r), r.path().getLast(), r));
+    calls.put(
+        Endpoint.create("DELETE", one), r -> consumers.delete(table(r), r.path().getLast(), r));
   }
 
   @Override
@@ -83,11 +95,19 @@ public final class RestCatalog implements ApiHandler {
 
   private CompletableFuture<ApiResponse> route(ApiRequest request) {
     if (request.method().equals("GET") && request.path().equals(List.of("v1", "config"))) {
-      List<String> endpoints = calls.keySet().stream().map(Endpoint::toString).toList();
+
       return completedFuture(
           ApiResponse.json(
               200,
-              Map.of("defaults", readerConfig, "overrides", Map.of(), "endpoints", endpoints)));
+              Map.of(
+                  "defaults",
+                  readerConfig,
+                  "overrides",
+                  Map.of(),
+                  "endpoints",
+                  standardEndpoints,
+                  "idempotency-key-lifetime",
+                  RequestIds.LIFETIME.toString())));
     }
     for (Map.Entry<Endpoint, Call> call : calls.entrySet()) {
       if (matches(call.getKey(), request)) {

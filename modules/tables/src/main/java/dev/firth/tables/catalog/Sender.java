@@ -1,15 +1,28 @@
 package dev.firth.tables.catalog;
 
 import dev.firth.tables.commit.Lifecycle;
+import dev.firth.tables.head.Head;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client of a call that changes something. It is asked about after the read that the change is
  * conditional on. If it was still waiting then, the change cannot undo any that it sends later.
  */
-record Sender(Lifecycle lifecycle, BooleanSupplier abandoned, long receivedMs) {
+record Sender(
+    Lifecycle lifecycle, BooleanSupplier abandoned, long receivedMs, Optional<IdempotencyKey> key) {
+  @Nullable String requestId() {
+    return key.map(IdempotencyKey::requestId).orElse(null);
+  }
+
+  /** Whether a head has the change that this request, or an earlier copy of it, asked for. */
+  boolean isAnsweredBy(Head head) {
+    return key.filter(found -> head.applied().has(found.requestId())).isPresent();
+  }
+
   boolean mayHaveGivenUp() {
     return lifecycle.mayBeGivenUp(abandoned, receivedMs);
   }

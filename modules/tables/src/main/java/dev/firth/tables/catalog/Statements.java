@@ -54,7 +54,7 @@ final class Statements {
   CompletableFuture<Boolean> holdAfterLoad(TableName name, ApiRequest request) {
     long nowMs = context.loop().wallMs();
     Head.Table table = context.heads().cached(name).head().listed().orElse(null);
-    if (!request.headers().getOrDefault("x-client-version", "").startsWith("Apache Iceberg")
+    if (!isFromJavaLibrary(request)
         || !request.access().allows(Access.Scope.ADMIN, name)
         || table == null
         || table.progress().buckets() == 0
@@ -94,6 +94,10 @@ final class Statements {
                     : commits
                         .submit(name, new Change.Hold(table.uuid(), statementMs, false))
                         .thenAccept(_ -> {}));
+  }
+
+  static boolean isFromJavaLibrary(ApiRequest request) {
+    return request.headers().getOrDefault("x-client-version", "").startsWith("Apache Iceberg");
   }
 
   private static boolean scansForChange(JsonNode report) {

@@ -115,7 +115,7 @@ final class TableCalls {
     boolean purge = Boolean.parseBoolean(request.query().get("purgeRequested"));
     String uuid = request.query().get("tableUuid");
     return (uuid == null
-            ? lifecycle.drop(name, purge, request.abandoned())
+            ? lifecycle.drop(name, purge, request.abandoned(), sender(request).requestId())
             : lifecycle.drop(
                 new TableRef(TableRules.judge(() -> UUID.fromString(uuid)), name),
                 purge,
@@ -150,19 +150,18 @@ final class TableCalls {
                                     change ->
                                         creation.staged()
                                             ? completedFuture(loads.staged(Metadata.of(table)))
-                                            : create(name, change))));
+                                            : create(name, change, sender))))
+        .exceptionallyCompose(error -> unlessCreated(name, sender, error));
   }
 
   CompletableFuture<ApiResponse> commit(TableName name, ApiRequest request) {
     request.access().require(Access.Scope.ADMIN, name);
     String json = new String(request.body(), UTF_8);
     Sender sender = sender(request);
-    String commitId = request.query().get("commitId");
-    UUID id = commitId == null ? null : TableRules.judge(() -> UUID.fromString(commitId));
+
     // Iceberg's Java library retries cheaply by itself, with checks of its own that must not be
     // lost.
-    boolean rebases =
-        id == null && request.headers().getOrDefault("user-agent", "").startsWith("PyIceberg");
+    boolean rebases = request.headers().getOrDefault("user-agent", "").startsWith("PyIceberg");
     return context
         .loop()
         .compute(() -> new OutsideCommit(json))
@@ -170,6 +169,7 @@ final class TableCalls {
             commit ->
                 commit.creates()
                     ? createStaged(name, commit, sender)
+                        .exceptionallyCompose(error -> unlessCreated(name, sender, error))
                     : new EngineCommit(
                             context,
                             commits,
@@ -177,14 +177,15 @@ final class TableCalls {
                             mender,
                             statements,
                             name,
-                            new EngineCommit.Request(commit, json, id, sender, rebases))
+                            new EngineCommit.Request(commit, json, sender, rebases))
                         .run()
                         .thenCompose(head -> respond(name, head)));
   }
 
   /** For a request that has just been received. */
   Sender sender(ApiRequest request) {
-    return new Sender(lifecycle, request.abandoned(), context.loop().nowMs());
+    return new Sender(
+        lifecycle, request.abandoned(), context.loop().nowMs(), IdempotencyKey.of(request));
   }
 
   private CompletableFuture<Head> vacancy(TableName name, Sender sender) {
@@ -193,6 +194,10 @@ final class TableCalls {
         .thenCompose(_ -> lifecycle.vacancy(name))
         .thenApply(
             vacancy -> {
+              if (sender.isAnsweredBy(vacancy)) {
+                // It created a table that has been dropped since.
+                throw Refusals.noSuchTable(name);
+              }
               sender.requireWaiting();
               return vacancy;
             });
@@ -221,14 +226,34 @@ final class TableCalls {
                                     change ->
                                         AddedSnapshots.check(
                                                 context, UUID.fromString(table.uuid()), commit)
-                                            .thenCompose(_ -> create(name, change)))));
+                                            .thenCompose(_ -> create(name, change, sender)))));
   }
 
-  private CompletableFuture<ApiResponse> create(TableName name, Change.Create change) {
+  private CompletableFuture<ApiResponse> create(
+      TableName name, Change.Create change, Sender sender) {
     return commits
-        .submit(name, change)
+        .submit(name, change.withRequestId(sender.requestId()))
+        .thenCompose(head -> created(name, head));
+  }
+
+  private CompletableFuture<ApiResponse> created(TableName name, Head head) {
+    return namespaces.ensure(name.namespace()).thenCompose(_ -> respond(name, head));
+  }
+
+  /** The table that is in a create's way may be that of an earlier copy of the request. */
+  private CompletableFuture<ApiResponse> unlessCreated(
+      TableName name, Sender sender, Throwable error) {
+    if (!isConflict(error) || sender.key().isEmpty()) {
+      return failedFuture(error);
+    }
+    return context
+        .heads()
+        .read(name)
         .thenCompose(
-            head -> namespaces.ensure(name.namespace()).thenCompose(_ -> respond(name, head)));
+            stored ->
+                sender.isAnsweredBy(stored.head())
+                    ? created(name, stored.head())
+                    : failedFuture(error));
   }
 
   static boolean isConflict(Throwable error) {

@@ -89,7 +89,7 @@ public final class Commits {
   /** The refusal stands only once no other copy can be made, and unless one has been by then. */
   private CompletableFuture<Head> withdraw(TableName name, Change.Once once, Outcome refused) {
     return submit(name, new Change.Withdraw(once))
-        .thenApply(head -> head.applied().latest().contains(once.id()) ? head : refused.orThrow());
+        .thenApply(head -> head.applied().has(once.id()) ? head : refused.orThrow());
   }
 
   /** Tells the committer that the table is being loaded, so that it writes metadata files. */

@@ -76,7 +76,7 @@ final class Draft {
     imports = new TreeMap<>(head.imports());
     named = head.committer();
     dropped = head.dropped();
-    applied = head.applied();
+    applied = head.applied().withoutOldRequests(nowMs);
     generation = head.generation();
     cleared = head.cleared();
   }
@@ -174,27 +174,27 @@ final class Draft {
   }
 
   private boolean once(Change.Once once, Runnable change) {
-    if (applied.latest().contains(WITHDRAWN + once.id())) {
+    if (applied.has(WITHDRAWN + once.id())) {
       throw new FirthException(ErrorCode.CONFLICT, "The commit has already been refused");
     }
     if (isMade(once)) {
       return false;
     }
     change.run();
-    applied = applied.with(once.id());
+    applied = applied.with(once.id(), nowMs);
     return true;
   }
 
   private boolean withdraw(Change.Once once) {
-    if (applied.latest().contains(WITHDRAWN + once.id()) || isMade(once)) {
+    if (applied.has(WITHDRAWN + once.id()) || isMade(once)) {
       return false;
     }
-    applied = applied.with(WITHDRAWN + once.id());
+    applied = applied.with(WITHDRAWN + once.id(), nowMs);
     return true;
   }
 
   private boolean isMade(Change.Once once) {
-    boolean made = applied.latest().contains(once.id());
+    boolean made = applied.has(once.id());
     if (!made && !applied.reaches(once.since())) {
       throw new FirthException(
           ErrorCode.UNAVAILABLE, "The commit waited too long to tell whether it has been made");
@@ -217,6 +217,9 @@ final class Draft {
     table = new TableDraft(uploads, nowMs, name, metadata, reserved);
     dropped = null;
     generation++;
+    if (create.requestId() != null) {
+      applied = applied.with(create.requestId(), nowMs);
+    }
     return true;
   }
 

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and drops tables. */
 public final class Lifecycle {
@@ -99,7 +100,7 @@ public final class Lifecycle {
               long lastMs = table.log().isEmpty() ? 0 : table.log().getLast().timestampMs();
               byte[] json =
                   table.withLogs(Math.max(nowMs, lastMs), table.log(), List.of()).toJson();
-              return new Change.Create(new String(json, UTF_8), vacancy.generation());
+              return new Change.Create(new String(json, UTF_8), vacancy.generation(), null);
             });
   }
 
@@ -117,8 +118,10 @@ public final class Lifecycle {
    * through another node and made a new one, so a request that may be that old is refused.
    *
    * @param abandoned whether the client has hung up
+   * @param requestId makes a repeat of the drop succeed, and change nothing
    */
-  public CompletableFuture<Void> drop(TableName name, boolean purge, BooleanSupplier abandoned) {
+  public CompletableFuture<Void> drop(
+      TableName name, boolean purge, BooleanSupplier abandoned, @Nullable String requestId) {
     long startMs = context.loop().nowMs();
     return context
         .heads()
@@ -126,6 +129,9 @@ public final class Lifecycle {
         .thenCompose(
             stored -> {
               Head head = stored.head();
+              if (requestId != null && head.applied().has(requestId)) {
+                return finishDrop(name, head).thenAccept(_ -> {});
+              }
               Head.Table table = droppable(head, purge).orElse(null);
               if (table == null) {
                 // The retry of a drop that failed halfway finishes it.
@@ -139,7 +145,8 @@ public final class Lifecycle {
                     "The drop was held up, and %s may be another table by now. Send it again"
                         .formatted(name));
               }
-              return drop(name, head, table.uuid(), purge);
+              return drop(
+                  name, Change.Once.after(head, context.loop(), requestId), table.uuid(), purge);
             });
   }
 
@@ -165,7 +172,7 @@ public final class Lifecycle {
                   throw new FirthException(
                       ErrorCode.UNAVAILABLE, "The drop of " + name + " was held up. Send it again");
                 }
-                return drop(name, head, table.uuid(), purge);
+                return drop(name, Change.Once.after(head, context.loop()), table.uuid(), purge);
               }
               return Evidence.of(table).fits(head)
                   ? finishDrop(name, head).thenAccept(_ -> {})
@@ -178,9 +185,10 @@ public final class Lifecycle {
     return purge ? head.visible() : head.listed();
   }
 
-  private CompletableFuture<Void> drop(TableName name, Head head, UUID table, boolean purge) {
+  private CompletableFuture<Void> drop(
+      TableName name, Change.Once once, UUID table, boolean purge) {
     return commits
-        .submit(name, new Change.Drop(Change.Once.after(head, context.loop()), table, purge))
+        .submit(name, new Change.Drop(once, table, purge))
         // Damage that the committer met comes back as an internal error.
         .exceptionallyCompose(
             error ->

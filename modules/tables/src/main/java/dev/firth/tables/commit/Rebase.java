@@ -25,6 +25,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableProperties;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes an engine's stale delete or overwrite on the table's latest version, as Iceberg's Java
@@ -54,6 +55,7 @@ public final class Rebase {
   private final TableName name;
   private final List<Snapshot> snapshots;
   private final BooleanSupplier givenUp;
+  private final @Nullable String requestId;
 
   /**
    * @param snapshots a chain on the main branch, whose files have been checked
@@ -64,12 +66,14 @@ public final class Rebase {
       Commits commits,
       TableName name,
       List<Snapshot> snapshots,
-      BooleanSupplier givenUp) {
+      BooleanSupplier givenUp,
+      @Nullable String requestId) {
     this.context = context;
     this.commits = commits;
     this.name = name;
     this.snapshots = snapshots;
     this.givenUp = givenUp;
+    this.requestId = requestId;
   }
 
   /** Fails only if the outcome is unknown. */
@@ -165,7 +169,7 @@ public final class Rebase {
                   deadline);
           Change change =
               new Change.Rebased(
-                  Change.Once.after(head, context.loop()),
+                  Change.Once.after(head, context.loop(), requestId),
                   table.uuid(),
                   table.definition(),
                   replacement,

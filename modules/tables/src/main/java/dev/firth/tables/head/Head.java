@@ -41,7 +41,8 @@ public record Head(
 
   /** What a name that was never used stands for. */
   public static final Head ABSENT =
-      new Head(FORMAT, 0, "", 0, null, null, Map.of(), Map.of(), 0, new Applied(0, List.of()));
+      new Head(
+          FORMAT, 0, "", 0, null, null, Map.of(), Map.of(), 0, new Applied(0, List.of(), Map.of()));
 
   public Head {
     if (format < 1 || format > FORMAT) {
@@ -112,13 +113,33 @@ public record Head(
   /** What is needed to close a dropped table's buckets. */
   public record Dropped(UUID uuid, int buckets) {}
 
-  /** How many changes that must not be repeated have been made, and the IDs of the latest. */
-  public record Applied(long count, List<String> latest) {
+  /**
+   * How many changes that must not be repeated have been made, and the IDs of the latest.
+   *
+   * @param requests see {@link RequestIds}
+   */
+  public record Applied(long count, List<String> latest, Map<String, Long> requests) {
     private static final int REMEMBERED = 32;
 
-    public Applied with(String id) {
+    public Applied {
+      requests = Objects.requireNonNullElse(requests, Map.of());
+    }
+
+    public boolean has(String id) {
+      return latest.contains(id) || requests.containsKey(id);
+    }
+
+    public Applied with(String id, long nowMs) {
       Stream<String> kept = latest.stream().skip(latest.size() < REMEMBERED ? 0 : 1);
-      return new Applied(count + 1, Stream.concat(kept, Stream.of(id)).toList());
+      Map<String, Long> recent = RequestIds.recent(requests, nowMs);
+      if (id.endsWith(RequestIds.SUFFIX)) {
+        recent.put(id, nowMs);
+      }
+      return new Applied(count + 1, Stream.concat(kept, Stream.of(id)).toList(), recent);
+    }
+
+    public Applied withoutOldRequests(long nowMs) {
+      return new Applied(count, latest, RequestIds.recent(requests, nowMs));
     }
 
     /** Whether every change since the count was {@code since} is still remembered. */

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotSummary;
 
@@ -103,9 +104,7 @@ public final class Thinner {
         context.heads().checkpoint(name, table, context.heads().forReaders()),
         (definition, checkpoint) -> {
           Metadata history = checkpoint.append(table.history().tail());
-          return context
-              .loop()
-              .compute(() -> gaps(history, definition, nowMs))
+          return gaps(history, definition, nowMs)
               .thenCompose(gaps -> closeFirst(head, definition, history, gaps, tried));
         });
   }
@@ -128,9 +127,36 @@ public final class Thinner {
     return Futures.done();
   }
 
-  private static List<Gap> gaps(Metadata metadata, Definition table, long nowMs) {
+  /** The leases are read after the history, so they have every version that is old in it. */
+  private CompletableFuture<List<Gap>> gaps(Metadata history, Definition table, long nowMs) {
     Map<String, String> properties = table.properties();
-    return Gap.find(metadata, Expiry.kept(metadata, properties, nowMs), Expiry.recent(properties));
+    int recent = Expiry.recent(properties);
+    record Plan(Expiry.Kept kept, List<Gap> gaps) {}
+    return context
+        .loop()
+        .compute(
+            () -> {
+              Expiry.Kept kept = Expiry.kept(history, properties, nowMs);
+              return new Plan(kept, Gap.find(history, kept, recent));
+            })
+        .thenCompose(
+            plan -> {
+              if (plan.gaps().isEmpty()) {
+                return CompletableFuture.completedFuture(plan.gaps());
+              }
+              int successors = Expiry.perConsumer(properties);
+              Function<List<Lease>, List<Gap>> around =
+                  leases ->
+                      Gap.find(
+                          history, Lease.keep(leases, history, plan.kept(), successors), recent);
+              return new Leases(context, table.ref().uuid())
+                  .pruneAndRead(plan.kept().horizonMs())
+                  .thenCompose(
+                      leases ->
+                          leases.isEmpty()
+                              ? CompletableFuture.completedFuture(plan.gaps())
+                              : context.loop().compute(() -> around.apply(leases)));
+            });
   }
 
   /** About how many entries it takes to close a gap, at most. Only a root has all the files. */

@@ -20,6 +20,10 @@ public final class Expiry {
   public static final String RECENT_PROPERTY = "firth.recent-snapshots";
   private static final int DEFAULT_RECENT = 200;
 
+  private static final String PER_CONSUMER_PROPERTY = "firth.consumer-snapshots";
+  private static final int DEFAULT_PER_CONSUMER = 32;
+  private static final int MAX_PER_CONSUMER = 1_000;
+
   /**
    * A table without streams gets few versions and can be rolled back, so it keeps them all. This
    * many take about 2 MB of metadata, and only a sink that commits all day makes more.
@@ -58,7 +62,14 @@ public final class Expiry {
    * @param lasting those that stay for another reason than being among the latest
    * @param horizonMs the time before which a version is too old to keep
    */
-  public record Kept(Set<Long> all, Set<Long> lasting, long horizonMs) {}
+  public record Kept(Set<Long> all, Set<Long> lasting, long horizonMs) {
+    public Kept withLasting(Set<Long> more) {
+      Kept union = new Kept(new HashSet<>(all), new HashSet<>(lasting), horizonMs);
+      union.all.addAll(more);
+      union.lasting.addAll(more);
+      return union;
+    }
+  }
 
   private Expiry() {}
 
@@ -73,6 +84,12 @@ public final class Expiry {
    */
   static int agedChanges(int recent) {
     return recent < DEFAULT_RECENT ? recent : Math.max(recent, AGED_CHANGES);
+  }
+
+  /** How many versions the lease of a consumer with a name holds. */
+  public static int perConsumer(Map<String, String> properties) {
+    return (int)
+        Settings.number(properties, PER_CONSUMER_PROPERTY, DEFAULT_PER_CONSUMER, MAX_PER_CONSUMER);
   }
 
   /** How many earlier metadata files the metadata log names. */
@@ -90,6 +107,7 @@ public final class Expiry {
   /** Refuses settings that {@link #apply} could not read. */
   static void check(Map<String, String> properties) {
     recent(properties);
+    perConsumer(properties);
     minimum(properties);
     previousFiles(properties);
     maxAgeMs(properties);

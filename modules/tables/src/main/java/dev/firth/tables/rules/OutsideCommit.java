@@ -53,6 +53,16 @@ public final class OutsideCommit {
         .anyMatch(UpdateRequirement.AssertTableDoesNotExist.class::isInstance);
   }
 
+  /** Whether it requires the main branch to be elsewhere than at this snapshot. */
+  public boolean requiresOtherMain(long snapshotId) {
+    return request.requirements().stream()
+        .anyMatch(
+            requirement ->
+                requirement instanceof UpdateRequirement.AssertRefSnapshotID ref
+                    && ref.refName().equals(SnapshotRef.MAIN_BRANCH)
+                    && !Objects.equals(ref.snapshotId(), snapshotId));
+  }
+
   /** Whether it may raise a streaming table's revision. */
   public boolean revises() {
     return request.updates().stream()

@@ -1,0 +1,160 @@
+package dev.firth.tables.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.store.Blob;
+import dev.firth.store.Listed;
+import dev.firth.store.Priority;
+import dev.firth.store.Storage;
+import dev.firth.store.Swap;
+import dev.firth.tables.commit.Context;
+import dev.firth.tables.head.Keys;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores each {@link Lease} as an object of its own, so that polls never compete with commits for
+ * the table's head. A lost or corrupt lease can make its consumer fail, but never miss a row.
+ */
+public final class Leases {
+  /** Every leased version makes the table's metadata larger, so both kinds of lease are limited. */
+  private static final int MAX_NAMED = 32;
+
+  private static final int MAX_UNNAMED = 8;
+
+  private static final int FORMAT = 1;
+  private static final int MAX_BYTES = 64 << 10;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+
+  private record Stored(int format, String nonce, @Nullable Lease lease) {}
+
+  /** A consumer with a name, and when its lease last changed. */
+  public record Consumer(String name, long updatedMs) {}
+
+  private final Context context;
+  private final Storage storage;
+  private final String folder;
+  private final String named;
+
+  public Leases(Context context, UUID table) {
+    this.context = context;
+    this.storage = context.storage().at(Priority.READER);
+    this.folder = Keys.table(table) + "_consumers/";
+    this.named = folder + "name-";
+  }
+
+  /** The key of the lease of a consumer that has this name. */
+  public String keyOfName(String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "A consumer's name has up to 128 ASCII letters, digits, '.', '_' and '-', and starts with a letter or digit");
+    }
+    return named + name;
+  }
+
+  /** The key of the lease that the consumers without a name share if they have one token. */
+  public String keyOfToken(String token) {
+    return folder + "token-" + UUID.nameUUIDFromBytes(token.getBytes(UTF_8));
+  }
+
+  /** Changes a lease, or creates it. Nothing is written if the change leaves it as it is. */
+  public CompletableFuture<Void> update(String key, UnaryOperator<Lease> change) {
+    return read(key)
+        .thenCompose(
+            found ->
+                (found.isEmpty() && key.startsWith(named) ? requireRoom(key) : Futures.done())
+                    .thenCompose(_ -> update(key, found, change)));
+  }
+
+  public CompletableFuture<Void> delete(String key) {
+    return storage.delete(List.of(key));
+  }
+
+  public CompletableFuture<List<Consumer>> consumers() {
+    return storage
+        .list(named)
+        .thenApply(
+            all ->
+                all.stream()
+                    .map(one -> new Consumer(one.key().substring(named.length()), one.modifiedMs()))
+                    .toList());
+  }
+
+  /**
+   * Reads the leases that count, and deletes the others: those that have not changed since the
+   * table's age limit, and the least recently changed of too many without a name.
+   */
+  CompletableFuture<List<Lease>> pruneAndRead(long horizonMs) {
+    return storage
+        .list(folder)
+        .thenCompose(
+            listed -> {
+              List<String> live = new ArrayList<>();
+              List<String> ended = new ArrayList<>();
+              int unnamed = 0;
+              for (Listed one :
+                  listed.stream()
+                      .sorted(Comparator.comparingLong(Listed::modifiedMs).reversed())
+                      .toList()) {
+                boolean surplus = !one.key().startsWith(named) && ++unnamed > MAX_UNNAMED;
+                (surplus || one.modifiedMs() < horizonMs ? ended : live).add(one.key());
+              }
+              Futures.logFailure(storage.delete(ended), "Deleting leases");
+              return Futures.map(live, key -> read(key).thenApply(Leases::parse));
+            });
+  }
+
+  private CompletableFuture<Void> update(
+      String key, Optional<Blob> found, UnaryOperator<Lease> change) {
+    Lease before = parse(found);
+    Lease after = change.apply(before);
+    if (after.equals(before)) {
+      return Futures.done();
+    }
+    byte[] bytes = Json.write(new Stored(FORMAT, context.loop().nonce(), after));
+    return storage
+        .swap(key, found.map(Blob::etag).orElse(null), bytes)
+        .thenCompose(
+            swap ->
+                swap instanceof Swap.Won ? Futures.done() : update(key, swap.current(), change));
+  }
+
+  private CompletableFuture<Void> requireRoom(String key) {
+    return storage
+        .list(named)
+        .thenAccept(
+            all -> {
+              if (all.stream().filter(other -> !other.key().equals(key)).count() >= MAX_NAMED) {
+                throw new FirthException(
+                    ErrorCode.INVALID,
+                    "The table already has %d named consumers. Delete one that is no longer used"
+                        .formatted(MAX_NAMED));
+              }
+            });
+  }
+
+  /** A read by range skips the checksum, so that a corrupt lease has an ETag and is replaced. */
+  private CompletableFuture<Optional<Blob>> read(String key) {
+    return storage.getRange(key, 0, MAX_BYTES);
+  }
+
+  private static Lease parse(Optional<Blob> found) {
+    try {
+      return found.map(blob -> Json.read(blob.bytes(), Stored.class).lease()).orElse(Lease.EMPTY);
+    } catch (FirthException corrupt) {
+      return Lease.EMPTY;
+    }
+  }
+}
