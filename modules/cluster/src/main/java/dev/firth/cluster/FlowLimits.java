@@ -1,5 +1,6 @@
 package dev.firth.cluster;
 
+import dev.firth.runtime.Timing;
 import dev.firth.wire.Limits;
 
 /**
@@ -36,13 +37,13 @@ public final class FlowLimits {
   public static final int BURST_COMMITS = 256;
 
   /** Writes that take longer than this to be logged are queueing: three slow puts. */
-  public static final long LOG_MS = 600;
+  public static final long LOG_MS = 3 * Timing.TRIP_MS;
 
   /** A flush that takes longer than this is queueing. The largest needs 1 s on a slow core. */
   public static final long FLUSH_MS = 1_250;
 
   /** A table takes no writes while a row of it has been invisible for this much of the 10 s. */
-  public static final long LATE_MS = 6_500;
+  public static final long LATE_MS = Timing.VISIBLE_MS - Timing.SLOW_TAKEOVER_MS;
 
   /** How long an ask for fresh writes waits for room. See {@code Line.Waiter} for the others. */
   public static final long WAIT_MS = 2_000;

@@ -1,9 +1,9 @@
 package dev.firth.cluster;
 
 import dev.firth.cluster.membership.NodeRecord;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.Timing;
 import dev.firth.store.Storage;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -57,7 +57,7 @@ final class PastLives {
             _ ->
                 unretired.isEmpty() || loop.nowMs() >= untilMs
                     ? Futures.done()
-                    : loop.sleep(Timing.ROUND_MS).thenCompose(_ -> await(untilMs)));
+                    : loop.sleep(Timing.TRIP_MS).thenCompose(_ -> await(untilMs)));
   }
 
   private CompletableFuture<Void> review() {

@@ -1,5 +1,6 @@
 package dev.firth.tables;
 
+import dev.firth.runtime.Timing;
 import dev.firth.wire.TableRef;
 
 /**
@@ -7,11 +8,7 @@ import dev.firth.wire.TableRef;
  * its owners agree on them, and different tables do not all flush at once.
  */
 public final class Ticks {
-  /**
-   * A version costs five puts. Two ticks are the most that a row can wait and still be visible in
-   * 10 s when its node dies just before the flush.
-   */
-  public static final long TICK_MS = 1_800;
+  public static final long TICK_MS = Timing.TICK_MS;
 
   private Ticks() {}
 

@@ -7,8 +7,8 @@ import dev.firth.cluster.bundle.Messages.Status;
 import dev.firth.cluster.bundle.Messages.Verb;
 import dev.firth.cluster.membership.Decisions;
 import dev.firth.cluster.membership.NodeRecord;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Timing;
 import dev.firth.wire.Timeouts;
 import java.util.Collection;
 import java.util.List;
@@ -83,7 +83,7 @@ final class DecisionLog {
     if (recorded.get().aborted().containsAll(bundles)) {
       stored.complete(null);
     } else {
-      context.life().after(Timing.ROUND_MS / 8, () -> awaitRecorded(bundles, stored));
+      context.life().after(Timing.TRIP_MS / 8, () -> awaitRecorded(bundles, stored));
     }
   }
 

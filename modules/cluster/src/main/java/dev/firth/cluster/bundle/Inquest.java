@@ -17,9 +17,9 @@ import dev.firth.cluster.membership.Decisions;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Progress;
 import dev.firth.cluster.membership.Roster;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Timing;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Stored;
 import dev.firth.wire.ErrorCode;
@@ -122,7 +122,7 @@ final class Inquest {
             if (!asking) {
               ask(record.member(), logged);
             }
-            context.life().after(Timing.ROUND_MS / 2, () -> watch(owner, logged, true));
+            context.life().after(Timing.TRIP_MS / 2, () -> watch(owner, logged, true));
           } else if (record.state() == NodeRecord.State.FROZEN) {
             Futures.pipe(sealedParts(owner, record.progress()).thenApply(this::bundlesIn), logged);
           } else {
@@ -144,10 +144,10 @@ final class Inquest {
           if (reply.status() == Status.YES) {
             Futures.pipe(Futures.done().thenApply(_ -> checked(reply)), logged);
           } else {
-            context.life().after(Timing.ROUND_MS, () -> ask(owner, logged));
+            context.life().after(Timing.TRIP_MS, () -> ask(owner, logged));
           }
         },
-        _ -> context.life().after(Timing.ROUND_MS, () -> ask(owner, logged)));
+        _ -> context.life().after(Timing.TRIP_MS, () -> ask(owner, logged)));
   }
 
   /** An owner that has seen a later record may have trimmed parts that would now seem missing. */

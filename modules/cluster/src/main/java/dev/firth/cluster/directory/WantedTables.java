@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Health;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Timing;
 import dev.firth.wire.TableRef;
 import java.util.Collection;
 import java.util.HashMap;
@@ -24,7 +24,7 @@ public final class WantedTables {
   private static final String WANTED = "wanted-tables";
 
   /** Tables that are asked for within this time share one message. */
-  private static final long GATHER_MS = Timing.ROUND_MS / 8;
+  private static final long GATHER_MS = Timing.TRIP_MS / 8;
 
   record Wanted(Member owner, List<TableRef> tables) {}
 
@@ -77,7 +77,7 @@ public final class WantedTables {
       if (context.isSelf(heir)) {
         hear(wanted);
       } else {
-        var _ = context.peers().call(heir.url(), WANTED, request, Timing.TURN_MS);
+        var _ = context.peers().call(heir.url(), WANTED, request, Timing.SLOW_TAKEOVER_MS);
       }
     }
   }

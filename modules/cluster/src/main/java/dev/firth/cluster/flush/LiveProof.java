@@ -2,8 +2,8 @@ package dev.firth.cluster.flush;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.membership.NodeRecord;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Timing;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LiveProof {
   /** The flushes of all tables that are cut within this time share one read. */
-  private static final long SHARE_MS = Timing.ROUND_MS / 4;
+  private static final long SHARE_MS = Timing.TRIP_MS / 4;
 
   private final Context context;
   private @Nullable CompletableFuture<Void> next;
@@ -55,6 +55,6 @@ final class LiveProof {
             context.life().end("another node froze its record");
           }
         },
-        _ -> context.life().after(Timing.ROUND_MS, () -> read(proof)));
+        _ -> context.life().after(Timing.TRIP_MS, () -> read(proof)));
   }
 }

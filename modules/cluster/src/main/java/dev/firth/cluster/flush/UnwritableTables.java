@@ -6,9 +6,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Health;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Timing;
 import dev.firth.store.StuckPuts;
 import dev.firth.tables.DataKey;
 import dev.firth.tables.head.Keys;
@@ -41,10 +41,10 @@ public final class UnwritableTables {
   private static final String AREA = "tables/";
 
   /** A put that is merely unlucky has been repeated or hedged by then. */
-  private static final long OVERDUE_MS = 2 * Timing.ROUND_MS;
+  private static final long OVERDUE_MS = 2 * Timing.TRIP_MS;
 
   /** Both trials end before the node would give way, or other tables would wait for room. */
-  private static final long TRIAL_MS = 3 * Timing.ROUND_MS;
+  private static final long TRIAL_MS = 3 * Timing.TRIP_MS;
 
   /** A store that fails many requests of all kinds lets one of these through. */
   private static final int TRIES = 4;

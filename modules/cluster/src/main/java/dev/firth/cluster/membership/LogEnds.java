@@ -6,6 +6,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.log.LogGuard;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Timing;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -40,7 +41,7 @@ public final class LogEnds implements LogGuard {
     heartbeat.logReached(position);
     byte[] word = Json.write(new Word(context.self().id(), position));
     for (Member heir : health.heirs(context.self())) {
-      var _ = context.peers().call(heir.url(), TELL, word, Timing.ROUND_MS);
+      var _ = context.peers().call(heir.url(), TELL, word, Timing.TRIP_MS);
     }
   }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
+import dev.firth.runtime.Timing;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -20,7 +21,7 @@ public final class OwnAddress {
   private static final String WHO = "who";
 
   /** Two processes that have not met first read each other's records. */
-  private static final long ANSWER_MS = Timing.LATE_MS + 2 * Timing.ROUND_MS;
+  private static final long ANSWER_MS = Timing.LATE_MS + 2 * Timing.TRIP_MS;
 
   private final Loop loop;
   private final Peers peers;

@@ -8,6 +8,7 @@ import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Peers;
+import dev.firth.runtime.Timing;
 import dev.firth.store.Stored;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Probes {
   private static final String PROBE = "probe";
+
+  /** How often a witness must read a key: a store that mostly fails would let one through. */
+  private static final int TRIAL_READS = 4;
 
   record Request(
       String to,
@@ -143,7 +147,7 @@ final class Probes {
   }
 
   private boolean longAgo(Caller caller) {
-    return context.loop().nowMs() - caller.atMs() > Timing.BEAT_MS + Timing.ROUND_MS / 2;
+    return context.loop().nowMs() - caller.atMs() > Timing.BEAT_MS + Timing.TRIP_MS / 2;
   }
 
   private CompletableFuture<Outcome> send(
@@ -223,7 +227,7 @@ final class Probes {
     if (request.read() instanceof String key) {
       // One read goes ahead, since each would hold a connection to a store machine that has
       // stalled. If it comes back after the trial is over, the rest would tell nobody anything.
-      List<String> rest = Collections.nCopies(Timing.TRIAL_READS - 1, key);
+      List<String> rest = Collections.nCopies(TRIAL_READS - 1, key);
       long answerAtMs = context.loop().nowMs() + Timing.LATE_MS;
       var reads =
           heartbeat

@@ -2,6 +2,7 @@ package dev.firth.cluster.membership;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.Timing;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -25,10 +26,11 @@ public final class RejoinBackoff {
     long endedMs = loop.nowMs();
     boolean again = endedMs - returnedMs < Timing.MEMORY_MS;
     // One that gave way waits out its own takeover, so as to have no part in that.
-    long leastMs = last.gaveWay() ? Timing.TURN_MS : Timing.ROUND_MS;
+    long leastMs = last.gaveWay() ? Timing.SLOW_TAKEOVER_MS : Timing.TRIP_MS;
     stayMs = Math.clamp(again ? 2 * stayMs : 0, leastMs, Timing.MEMORY_MS);
     long jitterMs = loop.random().nextLong(stayMs / 4);
-    return loop.sleep(Math.min(stayMs, Timing.TURN_MS) + Math.min(jitterMs, Timing.LATE_MS))
+    return loop.sleep(
+            Math.min(stayMs, Timing.SLOW_TAKEOVER_MS) + Math.min(jitterMs, Timing.LATE_MS))
         .thenCompose(_ -> last.selfCheck().cleared())
         .thenCompose(_ -> whileNotNeeded(last, endedMs + stayMs))
         .thenCompose(_ -> whileCutOff(last))
@@ -45,7 +47,7 @@ public final class RejoinBackoff {
     if (loop.nowMs() >= untilMs && !hindered) {
       return Futures.done();
     }
-    return last.sample(Timing.WITNESSES)
+    return last.sample(Health.WITNESSES)
         .thenCompose(
             well ->
                 well.isEmpty()

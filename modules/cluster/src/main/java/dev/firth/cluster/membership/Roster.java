@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.runtime.Timing;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * {@link StoredRoster}, and spreads from node to node as a change.
  */
 public final class Roster {
+  /** What all nodes together ask of a key that all may want, whatever their number. */
+  static final int SHARED_READS_PER_SECOND = 25;
+
   private static final Comparator<Member> BY_NAME =
       Comparator.comparing(Member::name).thenComparing(Member::id);
 
@@ -90,7 +94,7 @@ public final class Roster {
 
   /** How long each node must wait between reads of a key that all of them may be reading. */
   long sharedReadPauseMs() {
-    return Math.max(Timing.ROUND_MS, 1_000L * members.size() / Timing.SHARED_READS_PER_SECOND);
+    return Math.max(Timing.TRIP_MS, 1_000L * members.size() / SHARED_READS_PER_SECOND);
   }
 
   long counter() {

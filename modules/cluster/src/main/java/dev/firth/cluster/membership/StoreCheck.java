@@ -5,6 +5,7 @@ import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Probes.Outcome;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Timing;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -71,7 +72,7 @@ final class StoreCheck {
     looking = true;
     CompletableFuture<Void> answered = new CompletableFuture<>();
     keepReading(key, answered);
-    List<Member> witnesses = health.witnesses(context.self(), Timing.WITNESSES / 2);
+    List<Member> witnesses = health.witnesses(context.self(), Health.WITNESSES / 2);
     Set<Member> silent = new HashSet<>(witnesses);
     // Most slow requests are only unlucky, and those must not cost any other node a read.
     Futures.logFailure(
@@ -109,7 +110,7 @@ final class StoreCheck {
   private void conclude(String key, Testimony testimony, CompletableFuture<Void> answered) {
     if (testimony == Testimony.NONE || answered.isDone() || context.life().over()) {
       answered.complete(null);
-      context.life().after(Timing.ROUND_MS, () -> looking = false);
+      context.life().after(Timing.TRIP_MS, () -> looking = false);
     } else if (testimony == Testimony.READABLE) {
       cleared = answered;
       giveWay.accept("other nodes can read " + key + " and it cannot");
@@ -127,7 +128,7 @@ final class StoreCheck {
       read(key, answered);
       context
           .loop()
-          .schedule(Timing.ROUND_MS * Math.max(1, hanging), () -> keepReading(key, answered));
+          .schedule(Timing.TRIP_MS * Math.max(1, hanging), () -> keepReading(key, answered));
     }
   }
 
@@ -150,7 +151,7 @@ final class StoreCheck {
   private CompletableFuture<Boolean> await(CompletableFuture<Void> answered, long beats) {
     return context
         .loop()
-        .sleep(Timing.ROUND_MS)
+        .sleep(Timing.TRIP_MS)
         .thenCompose(
             _ -> {
               if (answered.isDone() || !heartbeat.landing() || context.life().over()) {

@@ -10,6 +10,7 @@ import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Segment;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Timing;
 import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
@@ -225,7 +226,7 @@ public final class StoredRoster {
         .listPage(markers, "")
         .thenCompose(
             crowd -> {
-              long spreadMs = 1 + 1_000L * crowd.size() / Timing.SHARED_READS_PER_SECOND;
+              long spreadMs = 1 + 1_000L * crowd.size() / Roster.SHARED_READS_PER_SECOND;
               return await(
                   context.loop().nowMs() + context.loop().random().nextLong(spreadMs), done);
             });
@@ -237,7 +238,7 @@ public final class StoredRoster {
         ? Futures.done()
         : context
             .loop()
-            .sleep(Math.min(leftMs, Timing.ROUND_MS))
+            .sleep(Math.min(leftMs, Timing.TRIP_MS))
             .thenCompose(_ -> await(untilMs, done));
   }
 

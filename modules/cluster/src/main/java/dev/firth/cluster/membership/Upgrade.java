@@ -3,6 +3,7 @@ package dev.firth.cluster.membership;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Timing;
 import dev.firth.store.Stored;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;

@@ -2,6 +2,7 @@ package dev.firth.cluster.membership;
 
 import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Probes.Outcome;
+import dev.firth.runtime.Timing;
 import dev.firth.store.Stored;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,12 @@
 package dev.firth.cluster.membership;
 
-import static dev.firth.cluster.membership.Timing.HEIRS;
+import static dev.firth.cluster.membership.Health.HEIRS;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Timing;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -51,7 +52,7 @@ final class Watcher {
   /** Starts to watch. The listener runs after each round, and after any news of a suspect. */
   void start(Runnable listener) {
     changed = listener;
-    context.life().every(Timing.ROUND_MS, this::round);
+    context.life().every(Timing.TRIP_MS, this::round);
     context.life().after(0, this::round);
   }
 
@@ -117,7 +118,7 @@ final class Watcher {
 
   private Set<Member> near() {
     Set<Member> chosen = new LinkedHashSet<>();
-    int reach = HEIRS + (context.loop().nowMs() < reserveUntilMs ? Timing.RESERVES : 0);
+    int reach = HEIRS + (context.loop().nowMs() < reserveUntilMs ? Health.RESERVES : 0);
     for (int step = 1; step <= reach && step < roster.members().size(); step++) {
       Member member = roster.predecessor(step);
       chosen.add(member);

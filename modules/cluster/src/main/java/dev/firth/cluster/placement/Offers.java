@@ -6,10 +6,10 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.membership.Health;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.placement.Capacity.Report;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Timing;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +23,7 @@ public final class Offers {
   private static final String OFFER = "offer";
 
   /** A node that cannot answer so promptly has no room anyway. */
-  static final long TIMEOUT_MS = 2 * Timing.ROUND_MS;
+  static final long TIMEOUT_MS = 2 * Timing.TRIP_MS;
 
   /**
    * Asks an incarnation to take buckets, or with none, only how it is doing.

@@ -6,10 +6,10 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.membership.Watch;
 import dev.firth.cluster.placement.Placement;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Timing;
 import dev.firth.store.Stored;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
@@ -176,7 +176,7 @@ final class CoHeirs {
     reportedMs = nowMs;
     unreported.clear();
     byte[] bytes = Json.write(report);
-    for (Member other : successors(Timing.HEIRS + (lost.isEmpty() ? 0 : Timing.RESERVES))) {
+    for (Member other : successors(Health.HEIRS + (lost.isEmpty() ? 0 : Health.RESERVES))) {
       if (!context.isSelf(other)) {
         var _ = context.peers().call(other.url(), OPERATION, bytes, Timing.SILENT_MS);
       }
@@ -194,7 +194,7 @@ final class CoHeirs {
 
   private boolean lostItsHeir(TableRef table) {
     return !lost.isEmpty()
-        && first(successors(Timing.HEIRS), table).filter(lost::contains).isPresent();
+        && first(successors(Health.HEIRS), table).filter(lost::contains).isPresent();
   }
 
   private Optional<Member> first(List<Member> heirs, TableRef table) {

@@ -12,11 +12,11 @@ import dev.firth.cluster.log.ReplayMemory;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.StoredRoster;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.membership.Watch;
 import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Timing;
 import dev.firth.store.Stored;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,7 +71,7 @@ public final class Heir {
               hear(Json.read(request, CoHeirs.Report.class));
               return completedFuture(new byte[0]);
             });
-    context.life().repeat(2 * Timing.ROUND_MS, "Clearing away retired nodes", this::clearRetired);
+    context.life().repeat(2 * Timing.TRIP_MS, "Clearing away retired nodes", this::clearRetired);
   }
 
   /** The age of the oldest row in a dead node's log that no version has yet, or 0. */

@@ -9,8 +9,8 @@ import dev.firth.cluster.bundle.Verdict;
 import dev.firth.cluster.log.Note;
 import dev.firth.cluster.log.Part;
 import dev.firth.cluster.log.PartId;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Timing;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
@@ -73,7 +73,7 @@ final class Outcomes {
    */
   CompletableFuture<List<Part>> counted(TableRef table, List<Part> logged) {
     List<Part> parts = withoutNotedAborts(logged);
-    long untilMs = context.loop().nowMs() + Timing.TURN_MS;
+    long untilMs = context.loop().nowMs() + Timing.SLOW_TAKEOVER_MS;
     CompletableFuture<List<Boolean>> outcomes =
         Futures.map(
             parts,
@@ -82,7 +82,8 @@ final class Outcomes {
                     ? commits(bundle, untilMs)
                     : completedFuture(true));
     // One coordinator that is not decided must not hold up the rescues of other tables.
-    return Futures.within(context.loop(), Timing.TURN_MS, "Reading a bundle's outcome", outcomes)
+    return Futures.within(
+            context.loop(), Timing.SLOW_TAKEOVER_MS, "Reading a bundle's outcome", outcomes)
         .thenCompose(commits -> rounds.counted(table, withoutAborted(parts, commits)));
   }
 
@@ -218,7 +219,7 @@ final class Outcomes {
           if (readings.get(coordinator) == reading) {
             readings.put(
                 coordinator,
-                context.loop().sleep(Timing.ROUND_MS / 8).thenCompose(_ -> read(coordinator)));
+                context.loop().sleep(Timing.TRIP_MS / 8).thenCompose(_ -> read(coordinator)));
           }
           return commits(bundle, untilMs);
         });

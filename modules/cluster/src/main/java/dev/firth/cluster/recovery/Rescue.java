@@ -8,9 +8,9 @@ import dev.firth.cluster.flush.LogFlushWriter;
 import dev.firth.cluster.flush.SharedFlushes;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Part;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
+import dev.firth.runtime.Timing;
 import dev.firth.tables.Flush;
 import dev.firth.tables.Owners;
 import dev.firth.tables.StreamTable;
@@ -152,7 +152,7 @@ final class Rescue {
                     "The log's rows of " + head.ref() + " do not continue " + head.committed());
               }
               CompletableFuture<Void> later = new CompletableFuture<>();
-              context.life().after(Timing.ROUND_MS, () -> later.complete(null));
+              context.life().after(Timing.TRIP_MS, () -> later.complete(null));
               return later.thenCompose(_ -> offer(next.orElseThrow(), log, flushes, records));
             });
   }

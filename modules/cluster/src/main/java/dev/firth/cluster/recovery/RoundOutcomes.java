@@ -6,8 +6,8 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.log.Part;
 import dev.firth.cluster.log.Round;
 import dev.firth.cluster.log.Term;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Timing;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,7 +46,8 @@ final class RoundOutcomes {
             lastByTerm.values(),
             round -> settle(table, round).thenAccept(term -> found.put(round.term(), term)));
     // One table's key that does not answer must not hold up the rescues of the others.
-    return Futures.within(context.loop(), Timing.TURN_MS, "Reading a round's outcome", read)
+    return Futures.within(
+            context.loop(), Timing.SLOW_TAKEOVER_MS, "Reading a round's outcome", read)
         .whenComplete((_, error) -> context.storage().damage().report(table.name(), error))
         .thenApply(_ -> counted(parts, found));
   }

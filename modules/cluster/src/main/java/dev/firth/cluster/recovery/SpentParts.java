@@ -7,9 +7,9 @@ import dev.firth.cluster.checkpoint.Holdings;
 import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.Part;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.placement.BucketLoad;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Timing;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
@@ -94,7 +94,7 @@ final class SpentParts {
 
   /** One table's key that does not answer must not hold up the reading of the log. */
   private <T> CompletableFuture<T> inTime(CompletableFuture<T> read) {
-    return Futures.within(context.loop(), Timing.TURN_MS, "A read", read);
+    return Futures.within(context.loop(), Timing.SLOW_TAKEOVER_MS, "A read", read);
   }
 
   private static BucketLoad.Key key(Part part, Entry entry) {

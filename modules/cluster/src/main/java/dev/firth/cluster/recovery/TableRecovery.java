@@ -12,10 +12,10 @@ import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.Part;
 import dev.firth.cluster.log.Tail;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.placement.BucketLoad;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.WriteIds;
+import dev.firth.runtime.Timing;
 import dev.firth.tables.Ticks;
 import dev.firth.tables.head.Evidence;
 import dev.firth.wire.TableRef;
@@ -79,8 +79,8 @@ public record TableRecovery(
 
   /** A part is durable after two slow trips, and committed four after a quiet table's next tick. */
   private static long committedByMs(Part part) {
-    return Ticks.from(part.table(), part.loggedWallMs() + 2 * Timing.ROUND_MS, 2)
-        + 4 * Timing.ROUND_MS;
+    return Ticks.from(part.table(), part.loggedWallMs() + 2 * Timing.TRIP_MS, 2)
+        + 4 * Timing.TRIP_MS;
   }
 
   /** As {@link #of(Holdings, List)}, for one table, whose parts these are. */

@@ -7,10 +7,10 @@ import dev.firth.cluster.log.ReplayMemory;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Progress;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.membership.Watch;
 import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Timing;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Stored;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +34,7 @@ final class Takeover {
   private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
 
   /** The pause after a failure, which is mostly damage that someone must repair. */
-  static final long RETRY_MS = 5 * Timing.ROUND_MS;
+  static final long RETRY_MS = 5 * Timing.TRIP_MS;
 
   /** The parts of an incarnation that takeovers work with. */
   record Tools(

@@ -2,8 +2,8 @@ package dev.firth.cluster.routing;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Timing;
 import dev.firth.wire.Answer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  */
 final class QuietOwners {
   /** A sound owner has answered by now: it has closed a segment, and made a slow put. */
-  private static final long QUIET_MS = 3 * Timing.ROUND_MS;
+  private static final long QUIET_MS = 3 * Timing.TRIP_MS;
 
   private final Context context;
   private final Router router;
@@ -28,7 +28,7 @@ final class QuietOwners {
   QuietOwners(Context context, Router router) {
     this.context = context;
     this.router = router;
-    context.life().every(Timing.ROUND_MS, this::look);
+    context.life().every(Timing.TRIP_MS, this::look);
   }
 
   /** Notes a request to an owner, and gives the callback that its answer must go to. */

@@ -14,9 +14,9 @@ import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.ingest.Reroutable;
 import dev.firth.cluster.ingest.Tickets;
 import dev.firth.cluster.membership.Health;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Timing;
 import dev.firth.store.DamagedException;
 import dev.firth.tables.Owners;
 import dev.firth.wire.Answer;
@@ -199,7 +199,7 @@ public final class Router {
                         && !context.life().over()
                     ? context
                         .loop()
-                        .sleep(Timing.ROUND_MS)
+                        .sleep(Timing.TRIP_MS)
                         .thenCompose(_ -> askUntil(untilMs, table, bucket, request))
                     : CompletableFuture.failedFuture(error));
   }

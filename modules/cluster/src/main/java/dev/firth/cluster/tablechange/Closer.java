@@ -16,9 +16,9 @@ import dev.firth.cluster.log.Segment;
 import dev.firth.cluster.log.Tail;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Timing;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
 import dev.firth.tables.Owners;
@@ -124,7 +124,7 @@ public final class Closer {
   private CompletableFuture<Boolean> ask(String url, Inquiry inquiry) {
     return context
         .peers()
-        .call(url, DAMAGED, Json.write(inquiry), 2 * Timing.ROUND_MS)
+        .call(url, DAMAGED, Json.write(inquiry), 2 * Timing.TRIP_MS)
         .handle((answer, error) -> error == null && Json.read(answer, Boolean.class));
   }
 

@@ -11,10 +11,10 @@ import dev.firth.cluster.directory.BucketRecord;
 import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.cluster.directory.BucketRecords.Read;
 import dev.firth.cluster.directory.Directory;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.cluster.move.Mover;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Timing;
 import dev.firth.tables.Owners;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
@@ -158,7 +158,7 @@ public final class Doubler {
         .thenAccept(owned -> ask(new Call(requireNonNull(owned.record().owner()), close)))
         // The next read tells what has become of the bucket, whatever went wrong here.
         .exceptionally(_ -> null)
-        .thenCompose(_ -> context.loop().sleep(Timing.ROUND_MS))
+        .thenCompose(_ -> context.loop().sleep(Timing.TRIP_MS))
         .thenCompose(_ -> split(table, read.bucket(), close));
   }
 

@@ -8,9 +8,9 @@ import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.directory.BucketRecords.Read;
 import dev.firth.cluster.directory.Directory;
-import dev.firth.cluster.membership.Timing;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Timing;
 import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
 import dev.firth.tables.StreamTable;
@@ -62,7 +62,7 @@ public final class Revisions {
             .persist()
             .thenCompose(
                 _ ->
-                    Futures.within(context.loop(), Timing.ROUND_MS, "Telling other nodes", others)
+                    Futures.within(context.loop(), Timing.TRIP_MS, "Telling other nodes", others)
                         .exceptionally(_ -> null));
     return Futures.within(context.loop(), Timeouts.HANDOFF_MS, "Telling the owners", all)
         .whenComplete((_, _) -> round.over = true)
@@ -124,7 +124,7 @@ public final class Revisions {
               error ->
                   over
                       ? failedFuture(error)
-                      : context.loop().sleep(Timing.ROUND_MS).thenCompose(_ -> persist()));
+                      : context.loop().sleep(Timing.TRIP_MS).thenCompose(_ -> persist()));
     }
 
     private CompletableFuture<Void> attempt(KnownTable known, StreamTable head) {

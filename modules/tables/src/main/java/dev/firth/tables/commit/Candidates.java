@@ -8,6 +8,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
+import dev.firth.runtime.Timing;
 import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
 import dev.firth.wire.TableName;

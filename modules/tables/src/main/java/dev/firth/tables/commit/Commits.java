@@ -7,6 +7,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
+import dev.firth.runtime.Timing;
 import dev.firth.tables.Peer;
 import dev.firth.tables.head.Head;
 import dev.firth.wire.TableName;

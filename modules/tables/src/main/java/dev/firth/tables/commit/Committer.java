@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.Timing;
 import dev.firth.tables.Peer;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.head.Head;
