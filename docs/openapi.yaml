@@ -146,6 +146,56 @@ paths:
                   written: { type: array, items: { type: boolean } }
         default: { $ref: "#/components/responses/Error" }
 
+  /api/tables/{table}/erasures:
+    parameters: [$ref: "#/components/parameters/Table"]
+    get:
+      operationId: listErasures
+      summary: The 100 erasures that changed last
+      responses:
+        "200":
+          description: The erasures
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  erasures: { type: array, items: { $ref: "#/components/schemas/Erasure" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/tables/{table}/erasures/{id}:
+    parameters:
+      - $ref: "#/components/parameters/Table"
+      - { name: id, in: path, required: true, schema: { type: string, pattern: '^\w[\w.-]{0,63}$' } }
+    put:
+      operationId: erase
+      summary: Starts to remove rows from the table, its history and the store
+      description: It can be repeated. Without `where`, the erasure must exist. All earlier versions expire.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                where: { type: array, minItems: 1, items: { type: string }, examples: [["robot=17"]], description: A row must meet them all }
+                force: { type: boolean, description: "Drops the tags, branches, staged writes and uncommitted files in the way. It cannot be unset." }
+      responses:
+        "200": { $ref: "#/components/responses/Erasure" }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: erasure
+      summary: An erasure's progress
+      responses:
+        "200": { $ref: "#/components/responses/Erasure" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: cancelErasure
+      summary: Stops an erasure. What it has removed stays removed.
+      responses:
+        "200": { $ref: "#/components/responses/Erasure" }
+        default: { $ref: "#/components/responses/Error" }
+
   /api/tables/{table}/buckets:
     parameters: [$ref: "#/components/parameters/Table"]
     get:
@@ -549,6 +599,18 @@ components:
               input_checksum: { type: integer, description: As the attempt gave it }
 
   schemas:
+    Erasure:
+      type: object
+      properties:
+        id: { type: string }
+        state: { enum: [starting, rewriting, expiring, deleting, erased, cancelled] }
+        progress: { type: string }
+        obstacles: { type: array, items: { type: string }, description: What a person must resolve before it can end. At most 20 are listed. }
+        rows: { type: integer, format: int64 }
+        files: { type: integer, format: int64 }
+        through_version: { type: [integer, "null"], description: Rows streamed after this version stay }
+        opened_ms: { type: integer, format: int64 }
+        closed_ms: { type: [integer, "null"], format: int64 }
     Import:
       type: object
       properties:
@@ -575,6 +637,11 @@ components:
         options: { type: object, description: "The planner's own, as it gave them" }
 
   responses:
+    Erasure:
+      description: The erasure's status
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Erasure" }
     ReportProgress:
       description: The work goes on. Send the same request again, to any node.
       content:

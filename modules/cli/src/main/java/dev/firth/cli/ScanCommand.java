@@ -2,13 +2,13 @@ package dev.firth.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.cli.table.CatalogTable;
-import dev.firth.cli.table.Conditions;
 import dev.firth.cli.table.JsonValues;
 import dev.firth.cli.table.TableAtVersion;
 import dev.firth.cli.table.TableRows;
 import dev.firth.client.FirthClient;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Json;
+import dev.firth.tables.Conditions;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;

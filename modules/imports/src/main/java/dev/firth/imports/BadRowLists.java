@@ -14,6 +14,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -32,7 +33,7 @@ final class BadRowLists {
     }
   }
 
-  private record Stored(int format, List<BadRow> rows) implements Versioned {}
+  record Stored(int format, List<BadRow> rows) implements Versioned {}
 
   private final Loop loop;
   private final Storage storage;
@@ -57,8 +58,11 @@ final class BadRowLists {
 
   /** The count is in the name, so that a report's count is that of the list which it names. */
   private static String key(Standing now, int part, String attempt, long count) {
-    return now.plan().keptFolder(now.mark().table())
-        + "bad-rows/%d-%s-%d.json".formatted(part, attempt, count);
+    return folder(now.plan(), now.mark().table()) + "%d-%s-%d.json".formatted(part, attempt, count);
+  }
+
+  static String folder(Plan plan, UUID table) {
+    return plan.keptFolder(table) + "bad-rows/";
   }
 
   CompletableFuture<Void> put(Standing open, int part, Given given) {

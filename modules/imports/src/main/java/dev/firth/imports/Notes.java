@@ -89,6 +89,12 @@ final class Notes {
         new FailureNote(Versioned.FORMAT, new Failure(part, cut, loop.wallMs())));
   }
 
+  CompletableFuture<Void> deleteFailures(Plan plan) {
+    return storage
+        .list(folder(plan) + FAILED)
+        .thenCompose(notes -> storage.delete(notes.stream().map(Listed::key).toList()));
+  }
+
   /** Notes why some work was refused with this code, before its caller is told. */
   <T> CompletableFuture<T> noting(
       Plan plan, @Nullable Integer part, ErrorCode code, Supplier<CompletableFuture<T>> work) {

@@ -31,10 +31,10 @@ import org.jspecify.annotations.Nullable;
  * changed or deleted, so one that has been seen can be remembered. An absence never is.
  */
 final class Records {
-  private static final String PLANS = "imports/plans/";
+  static final String PLANS = "imports/plans/";
   private static final String INPUTS = "imports/inputs/";
   private static final String PARTS = "imports/parts/";
-  private static final String OUTCOMES = "imports/outcomes/";
+  static final String OUTCOMES = "imports/outcomes/";
   private static final String PENDING = "imports/pending/";
   private static final long REMEMBERED_BYTES = 8 << 20;
   private static final long INPUT_BYTES_AT_ONCE = 32 << 20;

@@ -80,6 +80,7 @@ public final class Node {
             cluster,
             environment.peers(),
             id -> standing(storage, id),
+            new OtherRowCopies(loop, storage.at(Priority.UPKEEP)),
             environment.allocator(),
             settings.graceMs());
   }
@@ -103,6 +104,10 @@ public final class Node {
     imports.stop();
     upkeep.stop();
     return cluster.drain().whenComplete((_, _) -> tables.stop());
+  }
+
+  public ApiHandler erasures() {
+    return onceOpen(upkeep.erasures().api());
   }
 
   public ApiHandler imports() {

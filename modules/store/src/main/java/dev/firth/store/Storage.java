@@ -32,7 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Storage {
   /** About the size of a small data file, and quickly sent even over a link that is busy. */
-  private static final byte[] TRIAL = new byte[16 << 10];
+  public static final int TRIAL_BYTES = 16 << 10;
+
+  private static final byte[] TRIAL = new byte[TRIAL_BYTES];
 
   /** A whole object's size is not known before it is read. */
   private static final long RECORD_BYTES = 1 << 20;

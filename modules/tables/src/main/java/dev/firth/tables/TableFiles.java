@@ -1,6 +1,8 @@
 package dev.firth.tables;
 
+import dev.firth.tables.head.ErasureMark;
 import dev.firth.tables.index.ManifestStats;
+import dev.firth.tables.manifest.DeleteEntry;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.rules.UpkeepRules;
@@ -42,6 +44,19 @@ public interface TableFiles {
   CompletableFuture<Boolean> rewrite(
       TableRef table, List<LiveFile> removed, List<NewFile> added, String writer);
 
+  /** As {@link #rewrite}, for files that lack some rows. It does not wait for engines. */
+  CompletableFuture<Boolean> erase(
+      TableRef table, List<LiveFile> removed, List<NewFile> added, String writer, Erased erased);
+
+  /** The entries of a version's delete manifests, also those of files that have been removed. */
+  CompletableFuture<List<DeleteEntry>> deletes(Version version);
+
+  /**
+   * Copies those of a version's manifests that were added up to some sequence number and still list
+   * removed files, whose bounds the copies lack. Answers false if it has none.
+   */
+  CompletableFuture<Boolean> dropRemovedEntries(Version version, long throughSequence);
+
   /**
    * Drops files whose rows are all past a limit on their age. Answers false if one has left the
    * table, or if the table's properties no longer allow it when the change is committed.
@@ -68,6 +83,7 @@ public interface TableFiles {
    * @param committed each bucket's committed offset; empty if the table takes no streams
    * @param manifests those that list data files
    * @param held whether rewrites wait for an engine's statement
+   * @param erasures those under way, by ID
    */
   record Version(
       Definition table,
@@ -75,7 +91,22 @@ public interface TableFiles {
       List<Long> committed,
       List<Manifest> manifests,
       long lastDeleteSequence,
-      boolean held) {}
+      boolean held,
+      List<Manifest> deleteManifests,
+      Map<String, ErasureMark> erasures,
+      List<String> openImports) {}
+
+  /**
+   * What an erasure has left out of some files.
+   *
+   * @param sequence the version that it read, whose delete files it has applied
+   * @param fences those in its mark at that version
+   */
+  record Erased(String id, long rows, long sequence, long fences) {
+    public boolean isAllowedBy(Map<String, ErasureMark> marks) {
+      return marks.get(id) instanceof ErasureMark mark && mark.fences() == fences;
+    }
+  }
 
   /**
    * A data file in a version.

@@ -17,6 +17,7 @@ import dev.firth.tables.commit.Streams;
 import dev.firth.tables.garbage.Collector;
 import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.Keys;
+import dev.firth.tables.history.TableErasures;
 import dev.firth.tables.history.Thinner;
 import dev.firth.wire.TableName;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class Tables {
   private final CompactionPauses pauses;
   private final DamageNews damageNews;
   private final Thinner thinner;
+  private final TableErasures erasures;
   private final Collector collector;
   private Loop.Timer forgetting = () -> {};
 
@@ -70,6 +72,7 @@ public final class Tables {
             this::thin);
     commits = new Commits(context, peers);
     thinner = new Thinner(context, commits);
+    erasures = new TableErasures(context, commits, thinner);
     BoundsMender mender = new BoundsMender(context, commits);
     catalog =
         new RestCatalog(context, commits, thinner, mender, readerConfig, answerBytes, graceMs);
@@ -91,6 +94,10 @@ public final class Tables {
 
   public TableFiles files() {
     return files;
+  }
+
+  public TableErasures erasures() {
+    return erasures;
   }
 
   public CompactionPauses pauses() {

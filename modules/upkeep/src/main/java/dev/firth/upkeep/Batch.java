@@ -56,7 +56,7 @@ record Batch(Definition table, List<Merge> merges) {
     List<Merge> merges = new ArrayList<>();
     for (EncodedMerge merge : encoded.merges) {
       List<SmallFile> files = new ArrayList<>();
-      for (DataFile file : merge.files.decode(table.spec(merge.files.specId()))) {
+      for (DataFile file : merge.files.decode(table.specWithItsColumns(merge.files.specId()))) {
         Manifest source = encoded.manifests.get(merge.sources.get(files.size()));
         LiveFile live = new LiveFile(file, merge.sequences.get(files.size()), false, source);
         long namedMs = DataKey.parse(dataPrefix, file.location()).orElseThrow().wallMs();
@@ -84,7 +84,7 @@ record Batch(Definition table, List<Merge> merges) {
       List<DataFile> files = live.stream().map(LiveFile::file).toList();
       encoded.add(
           new EncodedMerge(
-              Entries.of(table.spec(files.getFirst().specId()), files),
+              Entries.of(table.specWithItsColumns(files.getFirst().specId()), files),
               live.stream().map(LiveFile::sequence).toList(),
               live.stream().map(f -> requireNonNull(positions.get(f.manifest().uri()))).toList(),
               merge.weight()));

@@ -30,32 +30,32 @@ final class MergeReads {
   }
 
   /** The file's last bytes, with all of its footer unless it is damaged. */
-  CompletableFuture<byte[]> tail(SmallFile file) {
-    return last(file, Math.min(file.bytes(), TAIL_BYTES))
+  CompletableFuture<byte[]> tail(String uri, long size) {
+    return last(uri, size, Math.min(size, TAIL_BYTES))
         .thenCompose(
             tail -> {
               long footer = StoredFile.footerBytes(tail);
-              return footer > tail.length && footer <= Math.min(file.bytes(), MOST_FOOTER_BYTES)
-                  ? last(file, footer)
+              return footer > tail.length && footer <= Math.min(size, MOST_FOOTER_BYTES)
+                  ? last(uri, size, footer)
                   : completedFuture(tail);
             });
   }
 
   /** A file that is missing gives no bytes. */
-  CompletableFuture<byte[]> range(SmallFile file, long position, int length) {
-    String key = context.storage().key(file.uri()).orElseThrow();
+  CompletableFuture<byte[]> range(String uri, long size, long position, int length) {
+    String key = context.storage().key(uri).orElseThrow();
     long weight = Math.min(MOST_PER_READ, 1 + length / READ_BYTES);
     return reads
         .run(weight, () -> context.storage().getRange(key, position, length))
         .thenApply(
             found ->
                 found
-                    .filter(blob -> blob.objectSize() == file.bytes())
+                    .filter(blob -> blob.objectSize() == size)
                     .map(Blob::bytes)
                     .orElse(new byte[0]));
   }
 
-  private CompletableFuture<byte[]> last(SmallFile file, long length) {
-    return range(file, file.bytes() - length, (int) length);
+  private CompletableFuture<byte[]> last(String uri, long size, long length) {
+    return range(uri, size, size - length, (int) length);
   }
 }

@@ -11,10 +11,12 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.tables.DataKey;
 import dev.firth.tables.Definition;
+import dev.firth.tables.TableFiles;
 import dev.firth.tables.TableFiles.NewFile;
 import dev.firth.tables.rules.StreamRules;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -60,7 +62,7 @@ final class Merger {
     }
   }
 
-  private record Input(SmallFile file, StoredFile stored) {}
+  private record Input(SmallFile file, StoredFile stored, BitSet omitted) {}
 
   /** Inputs that become one file. */
   private static final class Batch {
@@ -115,12 +117,35 @@ final class Merger {
     return Futures.each(merges, merge -> turn.run(merge.weight(), () -> run(job, merge)));
   }
 
+  /** Uploads a copy of a file that lacks the rows at some positions, but not at all of them. */
+  CompletableFuture<NewFile> copyWithout(
+      Job job, TableFiles.LiveFile live, StoredFile stored, BitSet omitted) {
+    SmallFile file = SmallFile.of(live, 0);
+    Batch batch = new Batch();
+    batch.add(new Input(file, stored, omitted));
+    boolean full =
+        DataKey.parse(context.storage().uri(job.table.dataPrefix()), file.uri())
+            .map(DataKey::full)
+            .orElse(true);
+    return memory.run(
+        file.bytes(),
+        () ->
+            merge(job, batch)
+                .thenCompose(
+                    copy ->
+                        upload(
+                            job,
+                            copy.orElseThrow(
+                                () -> new ObstacleException(file.uri() + " is damaged")),
+                            full)));
+  }
+
   /** Adds what comes of the merge to the job: a file for each schema that its inputs are in. */
   private CompletableFuture<Void> run(Job job, Tiers.Merge merge) {
     return memory.run(
         merge.weight(),
         () ->
-            Futures.map(merge.files(), reads::tail)
+            Futures.map(merge.files(), file -> reads.tail(file.uri(), file.bytes()))
                 .thenCompose(tails -> context.loop().background(() -> open(merge.files(), tails)))
                 .thenCompose(
                     inputs -> {
@@ -149,7 +174,7 @@ final class Merger {
         if (stored.rows() != file.live().file().recordCount()) {
           throw new IllegalArgumentException("Its rows are not as many as its manifest says");
         }
-        inputs.add(new Input(file, stored));
+        inputs.add(new Input(file, stored, new BitSet()));
       } catch (IllegalArgumentException unreadable) {
         LOG.warn("Cannot compact {}: {}", file.uri(), unreadable.getMessage());
       }
@@ -173,9 +198,7 @@ final class Merger {
 
   private CompletableFuture<Void> write(Job job, Batch batch) {
     List<SmallFile> inputs = batch.inputs.stream().map(Input::file).toList();
-    long heapBytes = batch.decodedBytes + Math.min(batch.storedBytes, Merge.AHEAD_BYTES);
-    return decoding
-        .run(heapBytes, () -> merge(job.table, batch.inputs))
+    return merge(job, batch)
         .thenCompose(
             merged -> {
               if (merged.isEmpty()) {
@@ -187,12 +210,24 @@ final class Merger {
             });
   }
 
+  private CompletableFuture<Optional<EncodedFile>> merge(Job job, Batch batch) {
+    long heapBytes = batch.decodedBytes + Math.min(batch.storedBytes, Merge.AHEAD_BYTES);
+    return decoding.run(heapBytes, () -> merge(job.table, batch.inputs));
+  }
+
   /** Answers with nothing if an input is damaged, and fails if the store does. */
   private CompletableFuture<Optional<EncodedFile>> merge(Definition table, List<Input> inputs) {
     DataFile first = inputs.getFirst().file.live().file();
-    StreamLayout layout = StreamRules.layout(table).in(table.spec(first.specId()));
+    StreamLayout layout = StreamRules.layout(table).in(table.specWithItsColumns(first.specId()));
     List<StoredFile> files = inputs.stream().map(Input::stored).toList();
-    return decode(() -> ParquetMerger.begin(layout, files, allocator))
+    return decode(
+            () -> {
+              Merge merge = ParquetMerger.begin(layout, files, allocator);
+              for (int i = 0; i < inputs.size(); i++) {
+                merge.omit(i, inputs.get(i).omitted);
+              }
+              return merge;
+            })
         .thenCompose(
             merge ->
                 runToEnd(merge, inputs)
@@ -218,7 +253,10 @@ final class Merger {
     List<Merge.Read> wanted = merge.wanted();
     return Futures.map(
             wanted,
-            read -> reads.range(inputs.get(read.input()).file, read.position(), read.length()))
+            read -> {
+              SmallFile file = inputs.get(read.input()).file;
+              return reads.range(file.uri(), file.bytes(), read.position(), read.length());
+            })
         .thenCompose(
             ranges ->
                 decode(

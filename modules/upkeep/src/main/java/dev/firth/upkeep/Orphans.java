@@ -58,9 +58,13 @@ final class Orphans {
     this.standingOf = standingOf;
   }
 
+  static String key(Definition table) {
+    return table.prefix() + "orphan-search.json";
+  }
+
   /** Answers whether there is more to look at. */
   CompletableFuture<Boolean> pass() {
-    String key = table.prefix() + "orphan-search.json";
+    String key = key(table);
     return context
         .storage()
         .get(key)

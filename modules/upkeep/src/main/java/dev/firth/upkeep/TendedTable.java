@@ -21,6 +21,7 @@ final class TendedTable {
   private final Context context;
   private final TableName name;
   private final Dispatcher dispatcher;
+  private final Erasures erasures;
   private final Compaction compaction;
   private final Retention retention;
   private final Function<String, CompletableFuture<Standing>> standingOf;
@@ -40,10 +41,12 @@ final class TendedTable {
       TableName name,
       Merger merger,
       Dispatcher dispatcher,
+      Erasures erasures,
       Function<String, CompletableFuture<Standing>> standingOf) {
     this.context = context;
     this.name = name;
     this.dispatcher = dispatcher;
+    this.erasures = erasures;
     this.compaction = new Compaction(context, merger, dispatcher, throttle);
     this.retention = new Retention(context);
     this.standingOf = standingOf;
@@ -95,6 +98,7 @@ final class TendedTable {
       return completedFuture(Pace.SHORTEST_MS);
     }
     observe(version);
+    erasures.resume(version);
     UpkeepRules rules = UpkeepRules.of(table.properties(), table.schema());
     boolean streams = !version.committed().isEmpty();
     if (!context.owners().hasRoomForUpkeep()) {

@@ -22,9 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compacts small files, drops rows that are too old, and finds orphaned files, in the tables that
- * this node tends. It also merges files for other nodes' tables. Nothing here is on the path of a
- * write, and a node that is short of room leaves the merging to others. Used on the loop.
+ * Compacts small files, drops rows that are too old, runs erasures and finds orphaned files, in the
+ * tables that this node tends. It also merges files for other nodes' tables. Nothing here is on the
+ * path of a write, and a node that is short of room leaves the merging to others. Used on the loop.
  */
 public final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
@@ -53,6 +53,7 @@ public final class Upkeep {
   private final Merger merger;
   private final Worker worker;
   private final Dispatcher dispatcher;
+  private final Erasures erasures;
   private final Gate visits = new Gate(TABLES_AT_ONCE);
   private final Map<TableName, TendedTable> tended = new HashMap<>();
   private List<TableName> names = List.of();
@@ -66,6 +67,7 @@ public final class Upkeep {
       Owners owners,
       Peers peers,
       Function<String, CompletableFuture<Standing>> standingOf,
+      Erasures.OtherCopies otherCopies,
       ByteBufAllocator allocator,
       long graceMs) {
     this.context =
@@ -75,6 +77,7 @@ public final class Upkeep {
     this.merger = new Merger(context, allocator);
     this.worker = new Worker(context, peers, merger);
     this.dispatcher = new Dispatcher(context, peers, worker);
+    this.erasures = new Erasures(context, tables.erasures(), otherCopies, peers, merger);
     tables.pauses().answerWith(this::pauseMs);
   }
 
@@ -87,6 +90,11 @@ public final class Upkeep {
   public void stop() {
     stopped = true;
     worker.stop();
+    erasures.stop();
+  }
+
+  public Erasures erasures() {
+    return erasures;
   }
 
   public Map<String, Long> counters() {
@@ -125,7 +133,7 @@ public final class Upkeep {
 
   private void maybeAdopt(TableName name) {
     if (tends(name) && !tended.containsKey(name)) {
-      TendedTable table = new TendedTable(context, name, merger, dispatcher, standingOf);
+      TendedTable table = new TendedTable(context, name, merger, dispatcher, erasures, standingOf);
       tended.put(name, table);
       after(context.loop().random().nextLong(context.pace().glanceMs()), () -> visit(name, table));
     }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.LocationProviders;
@@ -26,12 +27,14 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.data.parquet.GenericParquetWriter;
 import org.apache.iceberg.deletes.EqualityDeleteWriter;
+import org.apache.iceberg.deletes.PositionDelete;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.CloseableIterable;
@@ -108,6 +111,11 @@ final class Engine implements TableOperations {
     return files;
   }
 
+  void change(UnaryOperator<TableMetadata.Builder> change) {
+    TableMetadata base = refresh();
+    commit(base, change.apply(TableMetadata.buildFrom(base)).build());
+  }
+
   /** Deletes a row with a delete file. */
   void deleteOnRead(int n) {
     Table table = table();
@@ -127,6 +135,38 @@ final class Engine implements TableOperations {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Deletes a row with a delete file that names its position. */
+  void deletePosition(DataFile file, long position) throws IOException {
+    Table table = table();
+    var writer =
+        Parquet.writeDeletes(
+                io().newOutputFile(table.location() + "/data/at-" + position + ".parquet"))
+            .withSpec(table.spec())
+            .<Record>buildPositionWriter();
+    try (writer) {
+      writer.write(PositionDelete.<Record>create().set(file.location(), position));
+    }
+    table.newRowDelta().addDeletes(writer.toDeleteFile()).commit();
+  }
+
+  /** Writes a file of many row groups, in which row n is robot n % 3's, and does not commit it. */
+  DataFile upload(String name, int rows) throws IOException {
+    Table table = table();
+    var writer =
+        Parquet.writeData(io().newOutputFile(table.location() + "/data/" + name + ".parquet"))
+            .schema(table.schema())
+            .withSpec(table.spec())
+            .set(TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, "1000")
+            .createWriterFunc(GenericParquetWriter::create)
+            .<Record>build();
+    try (writer) {
+      for (int n = 0; n < rows; n++) {
+        writer.write(GenericRecord.create(table.schema()).copy("robot", n % 3, "n", n));
+      }
+    }
+    return writer.toDataFile();
   }
 
   /** Sends the part of Iceberg's scan report that the catalog reads. */

@@ -34,13 +34,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.iceberg.DataFile;
 
 /** A node's tables and upkeep on a simulated clock, with the test standing in for its streams. */
-final class OneNode implements Owners, Peers {
+final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   static final TableName EVENTS = new TableName("fleet", "events");
   static final String SELF = "self";
 
@@ -54,6 +55,10 @@ final class OneNode implements Owners, Peers {
   final Upkeep upkeep;
   long storeClockAheadMs;
   long flushedBytes;
+
+  /** The log segments that erasures wait for. */
+  final List<String> logs = new ArrayList<>();
+
   private final Map<Integer, Long> ends = new HashMap<>();
 
   /** Runs once, when a compaction has uploaded its files and is about to commit them. */
@@ -74,6 +79,7 @@ final class OneNode implements Owners, Peers {
             this,
             this,
             id -> completedFuture(standing(id)),
+            this,
             allocator,
             graceMs);
     tables.start();
@@ -153,6 +159,16 @@ final class OneNode implements Owners, Peers {
               return standing(incarnation) != Standing.LIVE;
             })
         .thenCompose(frozen -> writerChecked.thenApply(_ -> frozen));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> logs() {
+    return completedFuture(List.copyOf(logs));
+  }
+
+  @Override
+  public CompletableFuture<Void> redactImports(UUID table) {
+    return Futures.done();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.firth.cli.table;
 
+import dev.firth.tables.Conditions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.firth.client.Catalog;
+import dev.firth.tables.Conditions;
 import java.util.List;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * delay or repeat them. A node lists its letters only after someone has rung its bell, so while all
  * is well this costs two small reads a second.
  */
-final class Letterbox {
+public final class Letterbox {
   private static final Logger LOG = LoggerFactory.getLogger(Letterbox.class);
 
   /** A frame that has not left by then is dropped. */
@@ -197,6 +197,13 @@ final class Letterbox {
                         .filter(object -> object.modifiedMs() < loop.wallMs() - SWEEP_MS)
                         .map(Listed::key)
                         .toList()));
+  }
+
+  /** Lists the letters to all nodes, without the bells. */
+  public static CompletableFuture<List<Listed>> letters(Storage storage) {
+    return storage
+        .list(PREFIX)
+        .thenApply(all -> all.stream().filter(object -> !object.key().endsWith(".bell")).toList());
   }
 
   private static String folder(String incarnation) {

@@ -2,6 +2,7 @@ package dev.firth.rows.parquet;
 
 import dev.firth.rows.parquet.StoredFile.StoredGroup;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -9,12 +10,16 @@ import java.util.Queue;
 /** One file of a merge: the row groups that have been fetched and wait to be decoded. */
 final class MergeInput {
   /** A row group, and some bytes of its file that hold it and begin at {@code position}. */
-  record Fetched(StoredGroup group, byte[] bytes, long position) {}
+  record Fetched(StoredGroup group, int firstRow, byte[] bytes, long position) {}
+
+  /** The positions of the rows that the merge leaves out. */
+  final BitSet omitted = new BitSet();
 
   private final int number;
   private final List<StoredGroup> groups;
   private final Queue<Fetched> fetched = new ArrayDeque<>();
   private int firstUnfetched;
+  private int fetchedRows;
 
   MergeInput(int number, StoredFile file) {
     this.number = number;
@@ -45,7 +50,9 @@ final class MergeInput {
   void supply(long position, byte[] bytes) {
     while (firstUnfetched < groups.size()
         && groups.get(firstUnfetched).end() <= position + bytes.length) {
-      fetched.add(new Fetched(groups.get(firstUnfetched++), bytes, position));
+      StoredGroup group = groups.get(firstUnfetched++);
+      fetched.add(new Fetched(group, fetchedRows, bytes, position));
+      fetchedRows += group.rows();
     }
   }
 

@@ -11,6 +11,7 @@ import dev.firth.runtime.api.Access.Scope;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.server.auth.AuditLog;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.http.Router;
 import dev.firth.server.ingest.Intake;
@@ -98,6 +99,10 @@ public final class Routes {
             reads.run(Reads.Kind.OTHER, List.of(), sent, () -> tables.list(sent, caller)));
     json("GET", "/api/tables/*", tables::describe);
     json("GET", "/api/tables/*/buckets", tables::buckets);
+    Router.Endpoint erasures = (request, caller, _) -> erasures(request, caller);
+    router.add("GET", "/api/tables/*/erasures", erasures);
+    List.of("GET", "PUT", "DELETE")
+        .forEach(method -> router.add(method, "/api/tables/*/erasures/*", erasures));
     json(
         "POST",
         "/api/tables/*/written",
@@ -107,6 +112,20 @@ public final class Routes {
               .measure(request.body(), 1, QUESTION_BYTES)
               .thenCompose(_ -> tables.written(request, caller));
         });
+  }
+
+  /** The audit line leaves out the condition, which may be personal data. */
+  private CompletableFuture<ApiResponse> erasures(ApiRequest request, Caller caller) {
+    return Futures.enter(loop, () -> node.erasures().handle(request))
+        .thenApply(
+            answer -> {
+              if (request.method().matches("PUT|DELETE")) {
+                String action = request.method().equals("PUT") ? "erase" : "cancel erasure";
+                AuditLog.done(
+                    caller, action, request.path().getFirst(), List.of(request.path().getLast()));
+              }
+              return answer;
+            });
   }
 
   private void addStatus(ClusterSurvey survey, Metrics metrics) {

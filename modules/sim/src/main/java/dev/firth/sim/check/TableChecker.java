@@ -154,7 +154,7 @@ final class TableChecker {
           world.mark("files are compacted");
         }
         if (!synthetic) {
-          requireWhole(uuid, table, head.offsets().size(), contents.rows());
+          requireWhole(uuid, table, head.offsets().size(), snapshot, contents.rows());
           cuts.check(uuid, head.offsets().size(), snapshot.path("summary"));
         }
       } else if (known.releasedMs == RETAINED
@@ -189,7 +189,9 @@ final class TableChecker {
     }
   }
 
-  private void requireWhole(UUID uuid, Table table, int buckets, Map<Integer, BitSet> lanes) {
+  private void requireWhole(
+      UUID uuid, Table table, int buckets, JsonNode snapshot, Map<Integer, BitSet> lanes) {
+    String[] offsets = snapshot.path("summary").path("firth.offsets").asText().split(",", -1);
     for (int bucket = 0; bucket < buckets; bucket++) {
       History history = ledger.history(uuid, bucket);
       BitSet rows = (BitSet) lanes.getOrDefault(bucket, new BitSet()).clone();
@@ -197,6 +199,13 @@ final class TableChecker {
         world.fail("P2 once", history + " starts at " + history.start + ", but has " + rows);
       }
       rows.set(0, history.start);
+      for (int row = rows.nextClearBit(0);
+          row < history.rows.size()
+              && history.rows.get(row).erasable
+              && row < Integer.parseInt(offsets[bucket]);
+          row = rows.nextClearBit(row)) {
+        rows.set(row);
+      }
       int end = rows.length();
       boolean splitsAWrite = end < history.rows.size() && history.rows.get(end).offset != end;
       if (rows.cardinality() != end || splitsAWrite) {

@@ -146,6 +146,11 @@ final class Versions {
             "%s has the value %d at offset %d of bucket %d, which no log's unbroken prefix has"
                 .formatted(uri, value, row, lane));
       }
+      if (lane >= 0
+          && logged(lane, row, value)
+          && ledger.history(table, lane).rows.get(row).erasable) {
+        continue;
+      }
       BitSet rows = lanes.computeIfAbsent(lane, _ -> new BitSet());
       if (rows.get(row)) {
         world.fail("P2 once", uri + " holds the value " + value + " twice");

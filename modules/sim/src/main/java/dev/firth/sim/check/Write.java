@@ -21,6 +21,7 @@ public final class Write {
   long sentMs = -1;
   long sentWallMs;
   boolean loggedAfterDrop;
+  boolean erasable;
   boolean sentAfterReplacement;
   long ackedMs = -1;
   long ackedWallMs;
@@ -73,6 +74,11 @@ public final class Write {
   public void goesWith(List<Write> all) {
     siblings = all;
     halves.forEach(half -> half.goesWith(all));
+  }
+
+  /** Says, before it is committed, that an erasure may remove its rows from any version. */
+  public void mayBeErased() {
+    erasable = true;
   }
 
   public int rowCount() {

@@ -51,6 +51,10 @@ public final class Api {
     call(Node::imports, method, path, body, then);
   }
 
+  public void erasures(String method, String path, String body, Consumer<Reply> then) {
+    call(Node::erasures, method, path, body, then);
+  }
+
   /** Runs a request on any node's loop, once. */
   public <T> CompletableFuture<T> once(Function<Node, CompletableFuture<T>> request) {
     return network.call(Network.CLIENTS, anyNode(), TIMEOUT_MS, h -> request.apply(h.node()));

@@ -104,6 +104,12 @@ final class Draft {
               find(doubled.table()).map(t -> finishDoubling(t, doubled.buckets())).orElse(false);
           case Change.Expire expire -> find(expire.table()).map(TableDraft::expire).orElse(false);
           case Change.Thin thin -> find(thin.table()).map(t -> t.thin(thin.splice())).orElse(false);
+          case Change.MarkErasure mark -> require(mark.table()).markErasure(mark);
+          case Change.FenceErasures fence -> require(fence.table()).fenceErasures();
+          case Change.EraseHistory erase -> {
+            require(erase.table()).eraseHistory(erase);
+            yield fence(erase.table());
+          }
           case Change.OpenImport open -> openImport(open);
           case Change.CommitImport commit ->
               isOpen(commit.id()) && once(commit.once(), () -> commitImport(commit));

@@ -8,6 +8,7 @@ import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.tables.DataKey;
 import dev.firth.tables.Definition;
+import dev.firth.tables.ImportTables;
 import dev.firth.tables.TableFiles;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Heads;
@@ -16,6 +17,7 @@ import dev.firth.tables.head.Released;
 import dev.firth.tables.head.Waves;
 import dev.firth.tables.index.ManifestIndex;
 import dev.firth.tables.index.ManifestStats;
+import dev.firth.tables.manifest.DeleteEntry;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.Manifest;
@@ -54,6 +56,9 @@ public final class Rewrites implements TableFiles {
 
   private static final long HELD_POLL_MS = 2_000;
 
+  /** So many manifests can be copied well within a lease. */
+  private static final int COPIES_PER_COMMIT = 64;
+
   private final Context context;
   private final Heads heads;
   private final Commits commits;
@@ -73,7 +78,7 @@ public final class Rewrites implements TableFiles {
                 stored
                     .head()
                     .visible()
-                    .map(table -> version(name, table).thenApply(Optional::of))
+                    .map(_ -> version(name, stored.head()).thenApply(Optional::of))
                     .orElseGet(() -> completedFuture(Optional.empty())));
   }
 
@@ -106,20 +111,63 @@ public final class Rewrites implements TableFiles {
   @Override
   public CompletableFuture<Boolean> rewrite(
       TableRef table, List<LiveFile> removed, List<NewFile> added, String writer) {
-    return new Rewrite(table, removed, added, writer, null)
+    return commitOrDiscard(new Rewrite(table, removed, added, writer, null, null));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> erase(
+      TableRef table, List<LiveFile> removed, List<NewFile> added, String writer, Erased erased) {
+    return commitOrDiscard(new Rewrite(table, removed, added, writer, null, erased));
+  }
+
+  @Override
+  public CompletableFuture<List<DeleteEntry>> deletes(Version version) {
+    return Waves.flatMap(
+        version.deleteManifests().stream().filter(m -> m.liveFiles() > 0).toList(),
+        Waves.FILES,
+        m ->
+            heads.parse(
+                m.uri(), file -> context.loop().background(() -> DeleteEntry.readAll(file, m))));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> dropRemovedEntries(Version version, long throughSequence) {
+    List<Manifest> stale =
+        Stream.concat(
+                version.manifests().stream(),
+                version.deleteManifests().stream().filter(m -> m.liveFiles() == 0))
+            .filter(m -> m.sequence() <= throughSequence && m.deleted().files() > 0)
+            .toList();
+    // Any new version leaves out the manifests that have no live file.
+    List<List<Manifest>> runs =
+        stale.stream()
+            .filter(m -> m.liveFiles() > 0)
+            .limit(COPIES_PER_COMMIT)
+            .map(List::of)
+            .toList();
+    return stale.isEmpty()
+        ? completedFuture(false)
+        : heads
+            .read(version.table().ref().name())
+            .thenCompose(stored -> copy(version, stored.head(), runs));
+  }
+
+  private CompletableFuture<Boolean> commitOrDiscard(Rewrite rewrite) {
+    List<NewFile> added = rewrite.added;
+    return rewrite
         .attempt(ATTEMPTS)
         .thenCompose(
             done ->
                 done || added.isEmpty()
                     ? completedFuture(done)
-                    : release(table, added.stream().map(NewFile::uri).toList())
+                    : release(rewrite.table, added.stream().map(NewFile::uri).toList())
                         .thenApply(_ -> false));
   }
 
   @Override
   public CompletableFuture<Boolean> ageOut(
       TableRef table, List<LiveFile> files, UpkeepRules.Limit limit) {
-    return new Rewrite(table, files, List.of(), context.owners().incarnation(), limit)
+    return new Rewrite(table, files, List.of(), context.owners().incarnation(), limit, null)
         .attempt(ATTEMPTS);
   }
 
@@ -136,7 +184,8 @@ public final class Rewrites implements TableFiles {
                         table ->
                             table.history().manifestList() instanceof String list
                                 && Keys.isOwnList(list))
-                    .map(table -> version(name, table).thenCompose(v -> merge(v, stored.head())))
+                    .map(
+                        _ -> version(name, stored.head()).thenCompose(v -> merge(v, stored.head())))
                     .orElseGet(() -> completedFuture(false)));
   }
 
@@ -147,9 +196,10 @@ public final class Rewrites implements TableFiles {
 
   private CompletableFuture<Boolean> merge(Version version, Head head) {
     List<List<Manifest>> runs = Merger.choose(version.manifests());
-    if (runs.isEmpty()) {
-      return completedFuture(false);
-    }
+    return runs.isEmpty() ? completedFuture(false) : copy(version, head, runs);
+  }
+
+  private CompletableFuture<Boolean> copy(Version version, Head head, List<List<Manifest>> runs) {
     TableRef table = version.table().ref();
     return copier(version, head)
         .merge(runs)
@@ -162,6 +212,7 @@ public final class Rewrites implements TableFiles {
                     0,
                     0,
                     Long.MAX_VALUE,
+                    null,
                     null))
         .thenCompose(change -> commits.submit(table.name(), change))
         .thenApply(_ -> true);
@@ -192,7 +243,13 @@ public final class Rewrites implements TableFiles {
             });
   }
 
-  private CompletableFuture<Version> version(TableName name, Head.Table table) {
+  private CompletableFuture<Version> version(TableName name, Head head) {
+    Head.Table table = head.visible().orElseThrow();
+    List<String> openImports =
+        head.imports().entrySet().stream()
+            .filter(mark -> mark.getValue().state() == ImportTables.State.OPEN)
+            .map(Map.Entry::getKey)
+            .toList();
     return heads
         .contents(name, table, heads.forReaders())
         .thenApply(
@@ -203,7 +260,10 @@ public final class Rewrites implements TableFiles {
                     table.progress().offsets(),
                     contents.manifests().stream().filter(m -> !m.deletes()).toList(),
                     Manifest.lastDeleteSequence(contents.manifests()),
-                    table.hold().leftMs(context.loop().wallMs()) > 0));
+                    table.hold().leftMs(context.loop().wallMs()) > 0,
+                    contents.manifests().stream().filter(Manifest::deletes).toList(),
+                    table.erasures(),
+                    openImports));
   }
 
   private static <A, T> T collect(
@@ -212,7 +272,7 @@ public final class Rewrites implements TableFiles {
     EntryFormat.read(
         bytes,
         manifest,
-        version.table().spec(manifest.specId()),
+        version.table().specWithItsColumns(manifest.specId()),
         entry -> {
           long sequence = entry.sequence();
           boolean hasDeletes = version.lastDeleteSequence() >= sequence;
@@ -231,8 +291,9 @@ public final class Rewrites implements TableFiles {
     private final List<NewFile> added;
     private final String writer;
     private final UpkeepRules.@Nullable Limit agedOutBy;
+    private final @Nullable Erased erased;
 
-    /** The sequence number of the oldest file whose rows were copied. */
+    /** A delete file of this sequence number or a later one may apply to the copied rows. */
     private final long oldestCopied;
 
     private final long startMs = context.loop().nowMs();
@@ -242,7 +303,9 @@ public final class Rewrites implements TableFiles {
         List<LiveFile> removed,
         List<NewFile> added,
         String writer,
-        UpkeepRules.@Nullable Limit agedOutBy) {
+        UpkeepRules.@Nullable Limit agedOutBy,
+        @Nullable Erased erased) {
+      this.erased = erased;
       this.table = table;
       this.agedOutBy = agedOutBy;
       this.removed = removed;
@@ -252,7 +315,9 @@ public final class Rewrites implements TableFiles {
       this.oldestCopied =
           added.isEmpty()
               ? Long.MAX_VALUE
-              : removed.stream().mapToLong(LiveFile::sequence).min().orElseThrow();
+              : erased != null
+                  ? erased.sequence() + 1
+                  : removed.stream().mapToLong(LiveFile::sequence).min().orElseThrow();
     }
 
     /**
@@ -269,10 +334,10 @@ public final class Rewrites implements TableFiles {
               stored -> {
                 Head head = stored.head();
                 Head.Table found = head.visible(table.uuid()).orElse(null);
-                if (found == null) {
+                if (found == null || (erased != null && !erased.isAllowedBy(found.erasures()))) {
                   return completedFuture(false);
                 }
-                if (found.hold().leftMs(context.loop().wallMs()) > 0) {
+                if (erased == null && found.hold().leftMs(context.loop().wallMs()) > 0) {
                   return context.loop().nowMs() - startMs > MOST_HELD_MS
                       ? completedFuture(false)
                       : context.loop().sleep(HELD_POLL_MS).thenCompose(_ -> attempt(left));
@@ -284,7 +349,7 @@ public final class Rewrites implements TableFiles {
                         frozen ->
                             frozen
                                 ? completedFuture(Optional.<Replacement>empty())
-                                : version(table.name(), found).thenCompose(v -> prepare(v, head)))
+                                : version(table.name(), head).thenCompose(v -> prepare(v, head)))
                     .thenCompose(
                         prepared ->
                             prepared.isEmpty()
@@ -302,7 +367,8 @@ public final class Rewrites implements TableFiles {
               added.stream().mapToLong(NewFile::bytes).sum(),
               removed.stream().mapToLong(live -> live.file().fileSizeInBytes()).sum(),
               oldestCopied,
-              agedOutBy);
+              agedOutBy,
+              erased);
       return commits
           .submit(table.name(), change)
           .thenApply(_ -> true)

@@ -8,8 +8,10 @@ import dev.firth.tables.Definition;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.ImportTables.Imported;
 import dev.firth.tables.Peer;
+import dev.firth.tables.TableFiles;
 import dev.firth.tables.head.Ancestry;
 import dev.firth.tables.head.Contents;
+import dev.firth.tables.head.ErasureMark;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
@@ -24,6 +26,7 @@ import dev.firth.tables.manifest.ManifestList;
 import dev.firth.tables.rules.Expiry;
 import dev.firth.tables.rules.ExpiryGuard;
 import dev.firth.tables.rules.Gap;
+import dev.firth.tables.rules.HistoryCut;
 import dev.firth.tables.rules.ImportRules;
 import dev.firth.tables.rules.MetadataSize;
 import dev.firth.tables.rules.NameMappings;
@@ -70,6 +73,7 @@ final class TableDraft {
   private @Nullable Long soundFrom;
   private Imported imported = Imported.NONE;
   private RewriteHold hold = RewriteHold.NONE;
+  private final Map<String, ErasureMark> erasures = new TreeMap<>();
   private boolean mustCheckpoint;
 
   /** No snapshot can follow in the same batch, as the table must be mended first. */
@@ -102,6 +106,7 @@ final class TableDraft {
     byName = table.byName();
     soundFrom = table.soundFrom();
     hold = table.hold();
+    erasures.putAll(table.erasures());
     imported = table.imported();
   }
 
@@ -235,14 +240,24 @@ final class TableDraft {
   void rewrite(Change.Rewrite rewrite) {
     List<Manifest> current = requireNonNull(manifests);
     Replacement replacement = rewrite.manifests();
+    TableFiles.Erased erased = rewrite.erased();
     if (!replacement.appliesTo(current, uploads.counter())
-        || (rewrite.removedBytes() > 0 && hold.leftMs(nowMs) > 0)
+        || (erased == null
+            ? rewrite.removedBytes() > 0 && hold.leftMs(nowMs) > 0
+            : !erased.isAllowedBy(erasures))
         || Manifest.lastDeleteSequence(current) >= rewrite.oldestCopied()
         || (rewrite.agedOutBy() != null && !rewrite.agedOutBy().holdsIn(definition))) {
       throw new FirthException(ErrorCode.CONFLICT, "The table changed during the rewrite");
     }
     boolean drops = rewrite.addedBytes() == 0 && rewrite.removedBytes() > 0;
-    String operation = drops ? DataOperations.DELETE : DataOperations.REPLACE;
+    String operation =
+        drops
+            ? DataOperations.DELETE
+            : erased == null ? DataOperations.REPLACE : DataOperations.OVERWRITE;
+    if (erased != null) {
+      long files = replacement.added().stream().mapToLong(m -> m.deleted().files()).sum();
+      erasures.computeIfPresent(erased.id(), (_, mark) -> mark.plus(erased.rows(), files));
+    }
     addSnapshot(
         new Summary(
             operation,
@@ -250,6 +265,39 @@ final class TableDraft {
             replacement.removed(),
             rewrite.addedBytes(),
             rewrite.removedBytes()));
+  }
+
+  /** Tells whether the marks have changed. */
+  boolean markErasure(Change.MarkErasure mark) {
+    if (!mark.open()) {
+      return erasures.remove(mark.id()) != null;
+    }
+    return erasures.putIfAbsent(mark.id(), ErasureMark.NEW) == null;
+  }
+
+  boolean fenceErasures() {
+    erasures.replaceAll((_, mark) -> mark.fenced());
+    return !erasures.isEmpty();
+  }
+
+  void eraseHistory(Change.EraseHistory erase) {
+    Metadata before = history().append(tail);
+    HistoryCut cut = new HistoryCut(before, erase.first());
+    Splice root = erase.root();
+    Optional<Metadata> after =
+        root == null
+            ? Optional.of(cut.apply())
+            : root.apply(cut.apply(), Set.of(), uploads.counter())
+                .filter(_ -> root.canFollow(before));
+    ErasureMark mark = erasures.get(erase.id());
+    if (after.isEmpty()
+        || mark == null
+        || mark.rollbacks() != erase.rollbacks()
+        || !cut.keepsCurrentVersion()
+        || !(erase.force() || cut.losses().isEmpty())) {
+      throw new FirthException(ErrorCode.CONFLICT, "The history changed during the erasure");
+    }
+    replaceMetadata(before, after.get());
   }
 
   /** Tells whether the hold has changed. */
@@ -374,6 +422,7 @@ final class TableDraft {
     }
     if (rolledBack) {
       imported = imported.afterRollback();
+      erasures.replaceAll((_, mark) -> mark.rolledBack());
     }
     if (old.mayReturn()) {
       mendAgain();
@@ -447,6 +496,7 @@ final class TableDraft {
         history,
         imported,
         hold,
+        new TreeMap<>(erasures),
         committer);
   }
 

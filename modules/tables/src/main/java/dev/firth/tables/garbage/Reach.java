@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * What one head's retained versions reach, by URI. An object that cannot be read fails the search,
  * so nothing is ever judged unreachable for want of an answer.
  */
-final class Reach {
+public final class Reach {
   private final Context context;
   private final ManifestIndex index;
   private final Set<String> metadata = new HashSet<>();
@@ -42,7 +42,7 @@ final class Reach {
     this.statistics = Set.copyOf(table.statistics());
   }
 
-  static CompletableFuture<Reach> of(
+  public static CompletableFuture<Reach> of(
       Context context, Definition definition, Head.History history, Metadata table) {
     Reach reach = new Reach(context, definition, table);
     reach.metadata.add(context.storage().uri(history.checkpoint()));
@@ -70,7 +70,7 @@ final class Reach {
    * Those of some files that are not reached. A manifest is read only if the range of its files'
    * names takes in one that has not been found yet.
    */
-  CompletableFuture<List<String>> unreached(Collection<String> files) {
+  public CompletableFuture<List<String>> unreached(Collection<String> files) {
     NavigableSet<String> left = new TreeSet<>(files);
     statistics.forEach(left::remove);
     left.removeIf(metadata::contains);

@@ -1,5 +1,6 @@
 package dev.firth.tables.head;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.tables.ImportTables.Imported;
 import dev.firth.tables.ImportTables.Mark;
 import dev.firth.tables.Peer;
@@ -62,6 +63,7 @@ public record Head(
    *     brought in entries of an earlier release
    * @param imported what imports have done to it
    * @param hold keeps compaction and retention waiting for an engine
+   * @param erasures those under way, by ID
    * @param committer the node that swaps this head; null until the table's first change
    */
   public record Table(
@@ -74,9 +76,11 @@ public record Head(
       History history,
       Imported imported,
       RewriteHold hold,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, ErasureMark> erasures,
       @Nullable Peer committer) {
     public Table {
       hold = Objects.requireNonNullElse(hold, RewriteHold.NONE);
+      erasures = Objects.requireNonNullElse(erasures, Map.of());
       imported = Objects.requireNonNullElse(imported, Imported.NONE);
     }
 
@@ -91,6 +95,7 @@ public record Head(
           newHistory,
           imported,
           hold,
+          erasures,
           newCommitter);
     }
   }

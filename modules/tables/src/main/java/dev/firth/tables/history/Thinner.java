@@ -87,7 +87,7 @@ public final class Thinner {
         });
   }
 
-  private CompletableFuture<Splice> splice(Head head, Definition table, Metadata history, Gap gap) {
+  CompletableFuture<Splice> splice(Head head, Definition table, Metadata history, Gap gap) {
     long deadline = head.counter() + Keys.leaseFor(files(gap));
     return new Joiner(context, table, deadline).close(gap, history);
   }

@@ -1,4 +1,4 @@
-package dev.firth.cli.table;
+package dev.firth.tables;
 
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -48,6 +48,10 @@ public final class Conditions {
     }
   }
 
+  /** A comparison as it can be stored. It holds through a change of its column's name. */
+  public record Term(int fieldId, Expression.Operation operation, String value) {}
+
+  private final List<Term> terms = new ArrayList<>();
   private final List<Comparison> comparisons = new ArrayList<>();
   private Expression filter = Expressions.alwaysTrue();
 
@@ -55,13 +59,24 @@ public final class Conditions {
     conditions.forEach(condition -> add(schema, condition));
   }
 
+  /** The schema must have all the terms' fields. */
+  public static Conditions of(Schema schema, List<Term> terms) {
+    Conditions conditions = new Conditions(schema, List.of());
+    terms.forEach(term -> conditions.add(schema, term));
+    return conditions;
+  }
+
+  public List<Term> terms() {
+    return List.copyOf(terms);
+  }
+
   /** True of at least the rows that match. It names all the columns that are compared. */
-  Expression filter() {
+  public Expression filter() {
     return filter;
   }
 
   /** True of a row of this schema of which every condition is. */
-  Predicate<StructLike> matcher(Schema schema) {
+  public Predicate<StructLike> matcher(Schema schema) {
     Evaluator rough = new Evaluator(schema.asStruct(), filter);
     return row ->
         rough.eval(row)
@@ -107,7 +122,19 @@ public final class Conditions {
           case ">" -> Expression.Operation.GT;
           default -> Expression.Operation.GT_EQ;
         };
-    Types.NestedField column = column(schema, name);
+    add(schema, new Term(column(schema, name).fieldId(), operation, value));
+  }
+
+  private void add(Schema schema, Term term) {
+    terms.add(term);
+    String name = schema.findColumnName(term.fieldId());
+    String value = term.value();
+    Expression.Operation operation = term.operation();
+    Types.NestedField column = schema.findField(term.fieldId());
+    if (schema.accessorForField(term.fieldId()) == null) {
+      throw new IllegalArgumentException(
+          "Cannot compare '" + name + "', which is in a list or a map");
+    }
     Type type = column.type();
     // As in SQL, no comparison is true of a null.
     filter = Expressions.and(filter, Expressions.notNull(name));

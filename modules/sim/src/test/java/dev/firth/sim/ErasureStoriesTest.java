@@ -1,0 +1,118 @@
+package dev.firth.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.runtime.Json;
+import dev.firth.sim.check.RowTraces;
+import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Mishap;
+import dev.firth.sim.load.Api;
+import dev.firth.sim.load.Stream;
+import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Request;
+import dev.firth.tables.Owners;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Rows are erased from a table that takes streams and is compacted, while nodes fail. */
+class ErasureStoriesTest {
+  private static final String PATH = "fleet.frames/e";
+  private static final long GRACE_MS = 4_000;
+
+  private Story story;
+  private List<Stream> streams;
+  private RowTraces traces;
+  private List<Write> doomed;
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, starting, _erasures/, CRASH_AND_LANDS_LATE",
+    "2, rewriting, .parquet, CRASH_AFTER",
+    "3, rewriting, .parquet, PAUSE_AFTER",
+    "4, rewriting, .manifest.avro, PAUSE_AFTER",
+    "5, expiring, .list.avro, CRASH_AFTER",
+    "6, deleting, _erasures/, LOST_REPLY",
+    "7, deleting, .trash, CRASH_AFTER"
+  })
+  void anErasureOutlivesAFailureOfItsNode(long seed, String state, String key, Mishap mishap) {
+    begin(seed);
+    List<Request> hit = new ArrayList<>();
+    story.faults.trap(
+        r ->
+            r.writes()
+                && r.key().contains(key)
+                && storedState().equals(state)
+                && tends(r.from())
+                && hit.add(r),
+        mishap,
+        8_000);
+
+    erase();
+
+    assertThat(hit).isNotEmpty();
+  }
+
+  @Stories
+  void rowsThatOnlyADeadOwnersLogHasAreErased(long seed) {
+    begin(seed);
+    assertThat(traces.in(story.rig.store())).isNotEmpty().allMatch(key -> key.startsWith("logs/"));
+    story.faults.crash(story.owner(0), 5_000);
+    story.faults.noise(0.02, 500, 20_000);
+
+    erase();
+  }
+
+  /** Leaves some acknowledged writes, between others, in the log of the first bucket's owner. */
+  private void begin(long seed) {
+    story = new Story(seed + Long.getLong("firth.sim.shift", 0), 2, GRACE_MS);
+    streams = List.of(story.stream(0), story.stream(1));
+    streams.forEach(story::write);
+    story.faults.hold(r -> r.writes() && r.key().endsWith(".parquet"), 2_000);
+    doomed = IntStream.range(0, 3).mapToObj(_ -> story.send(streams.getFirst())).toList();
+    doomed.forEach(Write::mayBeErased);
+    story.until(() -> doomed.stream().allMatch(Write::acknowledged));
+    traces = new RowTraces(doomed);
+  }
+
+  private void erase() {
+    Write last = doomed.getLast();
+    String body =
+        "{\"where\": [\"value>=%d\", \"value<=%d\"]}"
+            .formatted(doomed.getFirst().value(0), last.value(last.rowCount() - 1));
+    assertThat(call("PUT", body).ok()).isTrue();
+    boolean seenInFile = false;
+    for (int second = 0; !storedState().equals("erased"); second++) {
+      assertThat(second).as(storedState()).isLessThan(300);
+      seenInFile = seenInFile || traces.in(story.rig.store()).toString().contains(".parquet");
+      streams.stream().filter(stream -> !stream.full()).forEach(story::send);
+      story.world.runUntil(() -> storedState().equals("erased"), 1_000);
+    }
+
+    assertThat(traces.in(story.rig.store())).isEmpty();
+    assertThat(seenInFile).isTrue();
+    assertThat(call("GET", "").body().path("rows").asInt())
+        .isEqualTo(doomed.stream().mapToInt(Write::rowCount).sum());
+    story.end();
+    assertThat(traces.in(story.rig.store())).isEmpty();
+  }
+
+  private Api.Reply call(String method, String body) {
+    return story.await(then -> story.rig.clients().api().erasures(method, PATH, body, then));
+  }
+
+  private String storedState() {
+    byte[] record = story.rig.store().peek("tables/" + story.table.ref().uuid() + "/_erasures/e");
+    return record == null
+        ? ""
+        : Json.read(record, JsonNode.class).at("/stage/state").asText().toLowerCase(Locale.ROOT);
+  }
+
+  private static boolean tends(Host host) {
+    return ((Owners) host.node().writes()).tends(Story.TABLE.toString());
+  }
+}

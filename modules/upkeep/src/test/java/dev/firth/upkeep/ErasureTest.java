@@ -1,0 +1,330 @@
+package dev.firth.upkeep;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.store.Listed;
+import dev.firth.tables.Flush;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.data.parquet.GenericParquetReaders;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.parquet.Parquet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ErasureTest {
+  private static final long GRACE_MS = 600_000;
+
+  /** It sorts before every other note, so it is a bound of each file that has it. */
+  private static final String SECRET = "a-secret";
+
+  private final OneNode node = new OneNode(GRACE_MS);
+  private int next;
+
+  @Test
+  void rowsLeaveEveryObjectButAQueryKeepsItsGracePeriod() throws IOException {
+    Engine engine = new Engine(node, "firth.compaction.files", "4");
+    for (int i = 0; i < 12; i++) {
+      writePair(SECRET);
+      node.loop.advance(20_000);
+    }
+    assertThat(node.count("compactions")).isPositive();
+    assertThat(holders(engine))
+        .anyMatch(key -> key.endsWith(".avro"))
+        .anyMatch(key -> key.endsWith(".parquet"));
+
+    call("PUT", "e", "{'where': ['note=" + SECRET + "']}");
+    awaitState("e", "expiring");
+    long oldest = engine.table().snapshots().iterator().next().snapshotId();
+    List<String> before = holders(engine).stream().filter(key -> key.endsWith(".parquet")).toList();
+    awaitState("e", "deleting");
+    node.loop.advance(GRACE_MS - 10_000);
+    assertThat(engine.table().snapshot(oldest)).isNull();
+    assertThat(holders(engine)).containsAll(before);
+
+    assertThat(awaitState("e", "erased").path("rows").asLong()).isEqualTo(12);
+    assertThat(holders(engine)).isEmpty();
+    assertThat(engine.numbers()).isEqualTo(numbers(24, n -> n % 2 == 1));
+  }
+
+  @Test
+  void rowsStreamedAfterTheCutStayEvenIfACompactionWinsAndMixesThemIn() throws IOException {
+    Engine engine = new Engine(node, "firth.compaction.files", "4");
+    writePair(SECRET);
+    CompletableFuture<Void> paused = new CompletableFuture<>();
+    node.writerChecked = paused;
+    call("PUT", "e", "{'where': ['robot=1']}");
+    node.loop.advance(1_000);
+    node.writerChecked = Futures.done();
+    for (int i = 0; i < 9; i++) {
+      writePair("later");
+    }
+    node.loop.advance(60_000);
+    assertThat(node.liveFiles()).isOne();
+
+    paused.complete(null);
+
+    assertThat(awaitState("e", "erased").path("rows").asLong()).isOne();
+    assertThat(holders(engine)).isEmpty();
+    assertThat(engine.numbers()).isEqualTo(numbers(20, n -> n > 0));
+  }
+
+  @Test
+  void itWaitsForRowsThatAreOnlyInALogAndForLogsThatOutliveTheFiles() {
+    Engine engine = new Engine(node);
+    node.logs.add("first");
+    call("PUT", "e", "{'where': ['robot=1']}");
+    node.loop.advance(GRACE_MS);
+    writePair(SECRET);
+    node.logs.set(0, "second");
+    node.loop.advance(5 * GRACE_MS);
+    assertThat(engine.numbers()).containsExactly(1);
+    assertThat(call("GET", "e", "").path("state").asText()).isEqualTo("deleting");
+
+    node.logs.clear();
+    awaitState("e", "erased");
+  }
+
+  @Test
+  void aLiveNodesLostUploadGoesAndItsPendingFlushStays() throws IOException {
+    Engine engine = new Engine(node);
+    node.upload(OneNode.SELF, "{'robot': 1, 'n': 0, 'note': '" + SECRET + "'}");
+    writePair(SECRET);
+    Flush pending = node.upload(OneNode.SELF, "{'robot': 1, 'n': 7}");
+
+    call("PUT", "e", "{'where': ['robot=1']}");
+    awaitState("e", "erased");
+
+    assertThat(holders(engine)).isEmpty();
+    node.commit(pending);
+    assertThat(engine.numbers()).containsExactly(1, 7);
+  }
+
+  @Test
+  void rowsThatOnlyATagAndABranchKeepAreNamedAndGoWithForce() throws IOException {
+    Engine engine = new Engine(node);
+    writePair(SECRET);
+    long first = engine.table().currentSnapshot().snapshotId();
+    engine.change(
+        next ->
+            next.setRef("billing", SnapshotRef.tagBuilder(first).build())
+                .setBranchSnapshot(first, "audit"));
+    engine.table().newDelete().deleteFile(engine.files().getFirst()).commit();
+    writePair("other");
+
+    call("PUT", "e", "{'where': ['n=0']}");
+    node.loop.advance(4 * GRACE_MS);
+    assertThat(obstacles()).contains("tag 'billing'", "branch 'audit'");
+    assertThat(engine.table().snapshot(first)).isNotNull();
+
+    call("PUT", "e", "{'force': true}");
+    awaitState("e", "erased");
+    assertThat(engine.table().refs()).doesNotContainKeys("billing", "audit");
+    assertThat(holders(engine)).isEmpty();
+    assertThat(engine.numbers()).containsExactly(2, 3);
+  }
+
+  @Test
+  void anEnginesFileIsCopiedWithItsDeletesAndAgainAfterARollback() throws IOException {
+    Engine engine = new Engine(node, Map.of());
+    DataFile file = engine.upload("a", 900);
+    engine.table().newAppend().appendFile(file).commit();
+    engine.deletePosition(file, 3);
+    engine.deletePosition(file, 700);
+    long before = engine.table().currentSnapshot().snapshotId();
+
+    call("PUT", "e", "{'where': ['robot=1', 'n>=600']}");
+    assertThat(awaitState("e", "expiring").path("rows").asLong()).isEqualTo(99);
+    engine.change(next -> next.setBranchSnapshot(before, "main"));
+    engine.table().updateSchema().renameColumn("robot", "unit").commit();
+    awaitState("e", "erased");
+
+    assertThat(engine.numbers()).isEqualTo(numbers(900, n -> n != 3 && (n < 600 || n % 3 != 1)));
+    assertThat(exists(file)).isFalse();
+  }
+
+  @Test
+  void anEnginesUncommittedFileIsNamedOnlyIfItHasTheRows() throws IOException {
+    Engine engine = new Engine(node, Map.of());
+    DataFile with = engine.upload("with", 2);
+    DataFile without = engine.upload("without", 1);
+
+    call("PUT", "e", "{'where': ['robot=1']}");
+    node.loop.advance(5 * GRACE_MS);
+    assertThat(obstacles()).contains(with.location()).doesNotContain(without.location());
+    assertThat(exists(with)).isTrue();
+
+    call("PUT", "e", "{'force': true}");
+    awaitState("e", "erased");
+    assertThat(exists(with)).isFalse();
+    assertThat(exists(without)).isTrue();
+  }
+
+  @Test
+  void equalityDeletesAreNamedAndACancelledErasureChangesNothing() throws IOException {
+    Engine engine = new Engine(node);
+    writePair("other");
+    engine.deleteOnRead(1);
+
+    call("PUT", "e", "{'where': ['note!=" + SECRET + "']}");
+    node.loop.advance(1_000);
+    assertThat(obstacles()).contains("equality deletes");
+
+    assertThat(call("DELETE", "e", "").path("state").asText()).isEqualTo("cancelled");
+    node.loop.advance(4 * GRACE_MS);
+    assertThat(engine.numbers()).containsExactly(0);
+    assertThat(engine.table().snapshots()).hasSize(2);
+    assertThat(holders(engine)).isEmpty();
+  }
+
+  @Test
+  void aFileThatCannotBeReadIsNamed() {
+    Engine engine = new Engine(node);
+    writePair(SECRET);
+    DataFile file = engine.files().getFirst();
+    node.loop.await(
+        node.storage.touch(
+            node.storage.key(file.location()).orElseThrow(),
+            new byte[(int) file.fileSizeInBytes()]));
+
+    call("PUT", "e", "{'where': ['robot=1']}");
+    node.loop.advance(GRACE_MS);
+
+    assertThat(obstacles()).contains(file.location());
+  }
+
+  /** The larger file is read by ranges. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12})
+  void twoErasuresShareATable(int noteWords) {
+    Engine engine = new Engine(node);
+    node.write(
+        OneNode.SELF,
+        IntStream.range(0, 60_000)
+            .mapToObj(
+                n ->
+                    "{'robot': %d, 'n': %d, 'note': '%s'}"
+                        .formatted(
+                            n % 9, n, Stream.generate(node.loop::nonce).limit(noteWords).toList()))
+            .collect(Collectors.joining("\n")));
+    call("PUT", "e", "{'where': ['robot<5']}");
+    call("PUT", "f", "{'where': ['n>=50000']}");
+
+    awaitState("e", "erased");
+    awaitState("f", "erased");
+
+    assertThat(engine.numbers()).isEqualTo(numbers(50_000, n -> n % 9 >= 5));
+    assertThat(node.storedFiles()).hasSize(1);
+  }
+
+  @Test
+  void badRequestsAreRefused() {
+    new Engine(node);
+    call("PUT", "e", "{'where': ['robot=1']}");
+    Map.of(
+            "{'where': ['robot=2']}",
+            "another condition",
+            "{'where': []}",
+            "at least one",
+            "{'where': ['robo=1']}",
+            "no column 'robo'",
+            "{'where': ['robot=x']}",
+            "Cannot compare",
+            "{'were': ['robot=1']}",
+            "takes only")
+        .forEach(
+            (body, message) ->
+                assertThatThrownBy(() -> call("PUT", "e", body)).hasMessageContaining(message));
+    assertThatThrownBy(() -> call("PUT", "f", "{}")).hasMessageContaining("no erasure 'f'");
+  }
+
+  /** A row of robot 1 with an even number and this note, and a row of robot 2. */
+  private void writePair(String note) {
+    node.write(
+        OneNode.SELF,
+        "{'robot': 1, 'n': %d, 'note': '%s'}\n{'robot': 2, 'n': %d, 'note': 'plain'}"
+            .formatted(next, note, next + 1));
+    next += 2;
+  }
+
+  private static List<Integer> numbers(int end, IntPredicate kept) {
+    return IntStream.range(0, end).filter(kept).boxed().toList();
+  }
+
+  private JsonNode call(String method, String id, String body) {
+    ApiRequest request =
+        new ApiRequest(
+            method,
+            List.of("fleet.events", id),
+            Map.of(),
+            Map.of(),
+            body.replace('\'', '"').getBytes(UTF_8),
+            Access.OPEN);
+    return Json.read(
+        node.loop.await(node.upkeep.erasures().api().handle(request)).body(), JsonNode.class);
+  }
+
+  private String obstacles() {
+    return call("GET", "e", "").path("obstacles").toString();
+  }
+
+  private JsonNode awaitState(String id, String state) {
+    JsonNode status = call("GET", id, "");
+    for (long waitedMs = 0; !status.path("state").asText().equals(state); waitedMs += 5_000) {
+      assertThat(waitedMs).as(status.toString()).isLessThan(6 * GRACE_MS);
+      node.loop.advance(5_000);
+      status = call("GET", id, "");
+    }
+    return status;
+  }
+
+  private boolean exists(DataFile file) {
+    return node.store.get(node.storage.key(file.location()).orElseThrow()).join().isPresent();
+  }
+
+  /** The keys of all objects that have the secret, once they are decoded. */
+  private List<String> holders(Engine engine) throws IOException {
+    Schema schema = engine.table().schema();
+    List<String> keys = new ArrayList<>();
+    for (Listed object : node.loop.await(node.storage.list(""))) {
+      byte[] bytes = node.store.get(object.key()).join().orElseThrow().bytes();
+      StringBuilder text = new StringBuilder(new String(bytes, ISO_8859_1));
+      if (object.key().endsWith(".avro")) {
+        new DataFileStream<>(new ByteArrayInputStream(bytes), new GenericDatumReader<>())
+            .forEach(text::append);
+      } else if (object.key().endsWith(".parquet") && object.key().contains("/rows/")) {
+        Parquet.read(new InMemoryInputFile(bytes))
+            .project(schema)
+            .createReaderFunc(file -> GenericParquetReaders.buildReader(schema, file))
+            .build()
+            .forEach(text::append);
+      }
+      if (text.indexOf(SECRET) >= 0) {
+        keys.add(object.key());
+      }
+    }
+    return keys;
+  }
+}
