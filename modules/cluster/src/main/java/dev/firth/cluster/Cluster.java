@@ -120,7 +120,7 @@ public final class Cluster implements Writes, Owners {
         .witnessedBy(() -> lastHeartbeat.requireOnStore(current.context.self(), current.beats()));
     serveLetters(Closer.STOP, request -> current.closer.stopAsked(request));
     serveLetters(Doubler.CLOSE, request -> current.doubler.closeAsked(request));
-    serveLetters(Bundles.OPERATION, request -> current.bundles.asked(request));
+    serveLetters(Bundles.OPERATION, request -> current.bundles.askedByLetter(request));
     serveLetters(Revisions.LEARN, request -> current.revisions.learnAsked(request));
   }
 

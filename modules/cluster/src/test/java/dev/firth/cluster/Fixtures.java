@@ -79,6 +79,11 @@ public final class Fixtures {
     }
 
     @Override
+    public long longestWaitMs() {
+      return 0;
+    }
+
+    @Override
     public boolean isBackedUp() {
       return false;
     }

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param parts views of {@code bytes}, one for each bucket that has rows
  */
-public record SortedRows(ByteBuffer bytes, List<BucketRows> parts) {
+public record SortedRows(ByteBuffer bytes, List<BucketRows> parts, boolean copied) {
   /** Sorts rows that have been checked. They are copied only if they are out of order. */
   public static SortedRows of(RowSchema schema, ByteBuffer rows, int rowCount) {
     ByteBuffer in = RowBytes.littleEndian(rows.slice());
@@ -41,6 +41,6 @@ public record SortedRows(ByteBuffer bytes, List<BucketRows> parts) {
       out.put(places[bucketOfRow[row]], in, starts[row], length);
       places[bucketOfRow[row]] += length;
     }
-    return new SortedRows(out, parts);
+    return new SortedRows(out, parts, !inOrder);
   }
 }

@@ -5,6 +5,8 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Request;
 import dev.firth.wire.Timeouts;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,10 +22,13 @@ public interface Peers {
    */
   CompletableFuture<byte[]> call(String url, String operation, byte[] request, long timeoutMs);
 
-  /** As {@link #call}, on a connection apart, so that no other call queues behind its rows. */
+  /**
+   * As {@link #call}, on a connection apart, so that no other call queues behind its rows. The
+   * request lies on the heap, and need not be released.
+   */
   default CompletableFuture<byte[]> callWithRows(
-      String url, String operation, byte[] request, long timeoutMs) {
-    return call(url, operation, request, timeoutMs);
+      String url, String operation, ByteBuf request, long timeoutMs) {
+    return call(url, operation, ByteBufUtil.getBytes(request), timeoutMs);
   }
 
   /** Registers the handler of an operation, replacing any other. It runs on the loop. */

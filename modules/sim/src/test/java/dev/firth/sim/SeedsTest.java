@@ -1,17 +1,14 @@
 package dev.firth.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.sim.faults.Mishap;
 import dev.firth.sim.faults.Nemesis.Trouble;
-import dev.firth.sim.world.Violation;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Set;
 import java.util.SortedMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,12 +24,6 @@ class SeedsTest {
   private static final int ALL_SEEDS = Integer.getInteger("firth.sim.seeds", 500);
 
   private static final int WHOLE_SEEDS = 50;
-
-  /**
-   * An open bug: in these, two doublings and a node's failure follow each other so closely that a
-   * write which needs both halves of its bucket misses the 15 s. Other code draws other such seeds.
-   */
-  private static final Set<Long> LATE = Set.of(1474L);
 
   @Test
   void seedsPassAndReachWhatTheyAreFor() {
@@ -80,15 +71,6 @@ class SeedsTest {
             "a table is doubled");
   }
 
-  @Test
-  void theSeedsThatAreKnownToBeLateMissOnlyThe15Seconds() {
-    for (long seed : LATE) {
-      assertThatThrownBy(() -> Simulation.run(seed, null), "seed %d passes: take it off", seed)
-          .isInstanceOf(Violation.class)
-          .hasMessageStartingWith("P6 15 s");
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(longs = {-2, -1, 0, 1, 2, 3, 4, 5, 6, 7})
   void aSeedReplaysExactly(long seed) {
@@ -106,9 +88,9 @@ class SeedsTest {
   }
 
   private static Seeds requirePass(long first, int count) {
-    Seeds seeds = Seeds.run(first, count, THREADS, Duration.ofDays(1), LATE.size() + 1);
+    Seeds seeds = Seeds.run(first, count, THREADS, Duration.ofDays(1), 1);
     SortedMap<Long, Throwable> failures = seeds.failures();
-    failures.keySet().removeAll(LATE);
+
     if (!failures.isEmpty()) {
       var failure = failures.firstEntry();
       throw new AssertionError(

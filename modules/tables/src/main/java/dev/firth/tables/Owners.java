@@ -70,7 +70,7 @@ public interface Owners {
     return CompletableFuture.completedFuture(null);
   }
 
-  /** Completes once writers have had time to reach every owner of a table of so many buckets. */
+  /** Completes once the writers of a table of so many buckets have caught up with its handoffs. */
   default CompletableFuture<Void> awaitWriters(TableRef table, int buckets) {
     return CompletableFuture.completedFuture(null);
   }

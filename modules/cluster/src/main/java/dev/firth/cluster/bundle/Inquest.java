@@ -1,11 +1,11 @@
 package dev.firth.cluster.bundle;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.Records;
-import dev.firth.cluster.bundle.Messages.Reply;
 import dev.firth.cluster.bundle.Messages.Request;
 import dev.firth.cluster.bundle.Messages.Status;
 import dev.firth.cluster.bundle.Messages.Verb;
@@ -142,7 +142,8 @@ final class Inquest {
         links.await(owner, links.call(owner, fence), fence, () -> !logged.isDone()),
         reply -> {
           if (reply.status() == Status.YES) {
-            Futures.pipe(Futures.done().thenApply(_ -> checked(reply)), logged);
+            Futures.pipe(
+                Futures.done().thenApply(_ -> checked(requireNonNull(reply.fenced()))), logged);
           } else {
             context.life().after(Timing.TRIP_MS, () -> ask(owner, logged));
           }
@@ -151,7 +152,7 @@ final class Inquest {
   }
 
   /** An owner that has seen a later record may have trimmed parts that would now seem missing. */
-  private List<Long> checked(Reply reply) {
+  private List<Long> checked(Messages.Fenced reply) {
     if (reply.recordedBelow() > recorded.below() && reply.recordedBelow() != Long.MAX_VALUE) {
       DamagedException damage =
           DamagedException.wentBack(

@@ -4,8 +4,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.cluster.ingest.BundlePart;
 import dev.firth.cluster.ingest.Promise;
 import dev.firth.cluster.ingest.Proposal;
+import dev.firth.rows.BucketRows;
 import dev.firth.runtime.Json;
 import dev.firth.wire.TableRef;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +28,12 @@ final class Messages {
     /** Only for aborts that the coordinator's record has. */
     ABORT,
     CANCEL,
-    FENCE
+    FENCE;
+
+    /** Whether the answer may have to wait for the log. */
+    boolean waits() {
+      return this != PING && this != PROPOSE && this != CANCEL;
+    }
   }
 
   /** One message about some of a coordinator's bundles. */
@@ -51,9 +59,8 @@ final class Messages {
    * A request on its way to one incarnation.
    *
    * @param recordedBelow the coordinator's record has the outcomes of its bundles below this
-   * @param byLetter whether it comes through the store, so that asking again is slow
    */
-  record Envelope(String to, String from, long recordedBelow, boolean byLetter, Request request) {}
+  record Envelope(String to, String from, long recordedBelow, Request request) {}
 
   enum Status {
     YES,
@@ -64,50 +71,48 @@ final class Messages {
     GONE
   }
 
-  /** An answer. {@code recordedBelow} goes with the bundles that a fence has found logged. */
+  /** The bundles that a fence has found logged, and how far the owner has seen the record go. */
+  record Fenced(List<Long> logged, long recordedBelow) {}
+
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Reply(
       Status status,
       @Nullable Promise promise,
-      List<BundlePart.Placed> placed,
-      List<Long> logged,
-      long recordedBelow) {
-
+      BundlePart.@Nullable Placed placed,
+      @Nullable Fenced fenced) {
     static Reply of(Status status) {
-      return new Reply(status, null, List.of(), List.of(), 0);
+      return new Reply(status, null, null, null);
     }
   }
 
   /** An envelope with the rows of its part's pieces. */
-  record Parcel(Envelope envelope, List<ByteBuffer> rows) {
-    byte[] encode() {
-      byte[] head = Json.write(envelope);
-      ByteBuffer out = ByteBuffer.allocate(Integer.BYTES + head.length + rowBytes());
-      out.putInt(head.length).put(head);
-      rows.forEach(piece -> out.put(piece.duplicate()));
-      return out.array();
-    }
-
-    int rowBytes() {
-      return rows.stream().mapToInt(ByteBuffer::remaining).sum();
+  record Parcel(Envelope envelope, List<BucketRows> rows) {
+    /** The envelope and a list of the pieces, and then their rows, which are not copied. */
+    ByteBuf encode() {
+      byte[] json = Json.write(envelope);
+      ByteBuffer head = ByteBuffer.allocate(json.length + (2 + 3 * rows.size()) * Integer.BYTES);
+      head.putInt(json.length).put(json).putInt(rows.size());
+      ByteBuffer[] all = new ByteBuffer[1 + rows.size()];
+      for (int i = 0; i < rows.size(); i++) {
+        BucketRows piece = rows.get(i);
+        head.putInt(piece.bucket()).putInt(piece.rowCount()).putInt(piece.bytes().remaining());
+        all[1 + i] = piece.bytes();
+      }
+      all[0] = head.flip();
+      return Unpooled.wrappedBuffer(all);
     }
 
     static Parcel decode(byte[] bytes) {
       ByteBuffer in = ByteBuffer.wrap(bytes);
-      byte[] head = new byte[in.getInt()];
-      in.get(head);
-      Envelope envelope = Json.read(head, Envelope.class);
-      List<ByteBuffer> rows = new ArrayList<>();
-      int at = in.position();
-      if (envelope.request().part() instanceof BundlePart part) {
-        for (BundlePart.Write write : part.writes()) {
-          for (BundlePart.Piece piece : write.pieces()) {
-            rows.add(in.slice(at, piece.length()));
-            at += piece.length();
-          }
-        }
+      byte[] json = new byte[in.getInt()];
+      int count = in.get(json).getInt();
+      List<BucketRows> rows = new ArrayList<>(count);
+      int at = in.position() + 3 * count * Integer.BYTES;
+      while (rows.size() < count) {
+        rows.add(new BucketRows(in.getInt(), in.getInt(), in.slice(at, in.getInt())));
+        at += rows.getLast().bytes().remaining();
       }
-      return new Parcel(envelope, rows);
+      return new Parcel(Json.read(json, Envelope.class), rows);
     }
   }
 }

@@ -69,7 +69,7 @@ final class Proposals {
   final List<Proposed> writes = new ArrayList<>();
   long cost;
   long bytes;
-  private final Map<String, ToOwner> sides = new LinkedHashMap<>();
+  private final Map<Member, ToOwner> sides = new LinkedHashMap<>();
 
   /** Adds a write that has been split, and whose owners have been found. */
   void add(PendingWrite write) {
@@ -82,7 +82,7 @@ final class Proposals {
     for (int i = 0; i < split.pieces().size(); i++) {
       BucketRows piece = split.pieces().get(i);
       Member owner = write.owners.get(i);
-      ToOwner side = sides.computeIfAbsent(owner.id(), _ -> new ToOwner(owner));
+      ToOwner side = sides.computeIfAbsent(owner, ToOwner::new);
       if (side.last != write) {
         side.last = write;
         places.add(new Place(side, side.writes.size()));

@@ -17,8 +17,10 @@ import java.util.List;
  * @param whole all rows, in the order of their buckets under the table's first N. Every way of
  *     sending the write, before or after a doubling, gives these same bytes.
  * @param digest of those bytes
+ * @param copied whether the rows had to be put in order
  */
-record SplitWrite(int buckets, int home, List<BucketRows> pieces, ByteBuffer whole, long digest) {
+record SplitWrite(
+    int buckets, int home, List<BucketRows> pieces, ByteBuffer whole, long digest, boolean copied) {
   private static final ByteBuffer NO_ROWS = ByteBuffer.allocate(0);
 
   /** The schemas are the share's, under the table's first N and under today's. */
@@ -32,7 +34,9 @@ record SplitWrite(int buckets, int home, List<BucketRows> pieces, ByteBuffer who
     if (pieces.stream().noneMatch(piece -> piece.bucket() == home)) {
       pieces.add(new BucketRows(home, 0, NO_ROWS));
     }
-    return new SplitWrite(current.buckets(), home, pieces, whole.bytes(), Digest.of(whole.bytes()));
+    long digest = Digest.of(whole.bytes());
+    return new SplitWrite(
+        current.buckets(), home, pieces, whole.bytes(), digest, whole.copied() || split.copied());
   }
 
   boolean isAllIn(int bucket) {

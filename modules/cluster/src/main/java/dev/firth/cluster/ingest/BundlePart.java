@@ -1,11 +1,11 @@
 package dev.firth.cluster.ingest;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.firth.wire.Basis;
 import java.util.List;
 
 /**
- * What one owner is to log of a bundle. The rows travel beside it, one buffer for each piece.
+ * What one owner is to log of a bundle. The rows travel beside it, as one piece for each write and
+ * bucket. A piece without rows claims the ID in its home.
  *
  * @param token from the owner's {@link Promise}
  * @param stampMs the bundle's time of day, which decides the version that it enters
@@ -16,15 +16,11 @@ import java.util.List;
 public record BundlePart(
     long token, long stampMs, long tie, boolean tentative, List<Write> writes) {
 
-  /** One write, with the digest of all its rows. */
-  public record Write(
-      String id, long digest, long ticket, int schemaId, Basis basis, List<Piece> pieces) {}
+  /** One write, with the digest of all its rows, and the number of its pieces here. */
+  public record Write(String id, long digest, long ticket, int schemaId, Basis basis, int pieces) {}
 
-  /** A write's rows in one bucket. One without rows claims the ID in its home. */
-  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  public record Piece(int bucket, int rowCount, int length) {}
-
-  /** Where a piece has come to lie. */
-  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  public record Placed(long epoch, long offset) {}
+  /** Where the pieces have come to lie, in their order. */
+  public record Placed(List<Long> epochs, List<Long> offsets) {
+    public static final Placed NOWHERE = new Placed(List.of(), List.of());
+  }
 }

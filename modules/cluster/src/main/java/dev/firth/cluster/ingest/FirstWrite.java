@@ -25,12 +25,11 @@ final class FirstWrite {
 
   /** What the write must wait for. Those that waited for the adoption itself wait no longer. */
   @Nullable CompletableFuture<Void> check() {
-    if (loop.nowMs() - confirmedMs <= Timeouts.SILENT_MS) {
-      return null;
-    }
-    if (running == null || running.isDone()) {
+    long ageMs = loop.nowMs() - confirmedMs;
+    // It is renewed early, or a write of many idle buckets might never find them all confirmed.
+    if (ageMs > Timeouts.SILENT_MS / 2 && (running == null || running.isDone())) {
       running = confirm.get().thenRun(() -> confirmedMs = loop.nowMs());
     }
-    return running;
+    return ageMs > Timeouts.SILENT_MS ? running : null;
   }
 }

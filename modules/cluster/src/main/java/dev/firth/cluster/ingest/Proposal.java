@@ -10,6 +10,7 @@ import java.util.List;
  * @param buckets the N under which the writes were split
  * @param grantedCost the room that this owner has granted the coordinator, or 0
  * @param patienceMs within this time the rows follow, if they do
+ * @param waitedMs see {@link Coordination#longestWaitMs}
  * @param thorough whether asking again is slow, so that owners wait for their lookups and make them
  *     in every bucket
  */
@@ -18,6 +19,7 @@ public record Proposal(
     int buckets,
     long grantedCost,
     long patienceMs,
+    long waitedMs,
     boolean thorough,
     List<Write> writes) {
   public static final int HOME_ELSEWHERE = -1;

@@ -19,7 +19,6 @@ final class ProposalReview {
   private final OwnedTable table;
   private final Proposal proposal;
   private final Set<Integer> moved = new TreeSet<>();
-  private final List<CompletableFuture<?>> awaited = new ArrayList<>(0);
 
   /** The IDs that this very part has claimed. Its coordinator logs each only once. */
   private final Set<String> claimed = new HashSet<>();
@@ -31,10 +30,9 @@ final class ProposalReview {
     this.proposal = proposal;
   }
 
-  /** Starts all that the writes need, and completes when that has ended in any way. */
-  CompletableFuture<Void> warm() {
-    proposal.writes().forEach(this::find);
-    return Futures.each(awaited, wait -> wait.handle((_, _) -> null));
+  Promise trial() {
+    List<Promise.Finding> findings = proposal.writes().stream().map(this::find).toList();
+    return new Promise(0, 0, false, doubled, List.copyOf(moved), null, findings);
   }
 
   /** Reserves the part, with the IDs that are at home here, if any write may be logged. */
@@ -70,7 +68,7 @@ final class ProposalReview {
 
   private Promise.Finding find(Proposal.Write write) {
     if (table.isBehind(write.basis())) {
-      awaited.add(table.reload());
+      var _ = table.reload();
       return Promise.Finding.UNKNOWN;
     }
     boolean known = true;
@@ -120,7 +118,7 @@ final class ProposalReview {
         decides ? bucket.ids().recall(id) : asked ? bucket.ids().find(id) : Sighting.NEVER;
     if (sighting instanceof Sighting.Pending pending) {
       Futures.on(pending.ready(), _ -> {}, error -> bucket.ids().lookupFailed(id, error));
-      awaited.add(pending.ready());
+
       return false;
     } else if (!(sighting instanceof Sighting.Never)) {
       seen.add(bucket.describe(sighting));
@@ -128,11 +126,7 @@ final class ProposalReview {
     return true;
   }
 
-  private boolean isOver(@Nullable CompletableFuture<?> wait) {
-    if (wait == null || wait.state() == CompletableFuture.State.SUCCESS) {
-      return true;
-    }
-    awaited.add(wait);
-    return false;
+  private static boolean isOver(@Nullable CompletableFuture<?> wait) {
+    return wait == null || wait.state() == CompletableFuture.State.SUCCESS;
   }
 }

@@ -37,6 +37,9 @@ public final class Watch {
   /** When it last left a request unanswered, unless it has been reached since. */
   long doubtedMs = NEVER;
 
+  /** When the present doubt began. */
+  long firstDoubtedMs = NEVER;
+
   long nextReadMs = NEVER;
   long nextInquiryMs = NEVER;
   boolean reading;

@@ -70,6 +70,7 @@ final class Watcher {
     boolean first = watch.doubtedMs == Watch.NEVER;
     watch.doubtedMs = context.loop().nowMs();
     if (first) {
+      watch.firstDoubtedMs = watch.doubtedMs;
       probe(watch);
     }
     return watch;

@@ -46,7 +46,8 @@ public final class Router {
   private static final String WRITTEN = "written";
   private static final long CALL_TIMEOUT_MS = 5_000;
 
-  record Question(TableRef table, int bucket, List<String> ids) {}
+  /** With {@code afterRespite}, it is answered only once the table's writers have caught up. */
+  record Question(TableRef table, int bucket, List<String> ids, boolean afterRespite) {}
 
   private final Context context;
   private final KnownTables tables;
@@ -93,6 +94,10 @@ public final class Router {
                   new Answer.Refusal(ErrorCode.UNAVAILABLE, "The node stopped, as " + reason);
               List.copyOf(routes.keySet()).forEach(table -> forget(table, refusal));
             });
+  }
+
+  public Detours detours() {
+    return detours;
   }
 
   public LetterCalls letterCalls() {
@@ -166,20 +171,29 @@ public final class Router {
 
   /** See {@link Writes#written}. */
   public CompletableFuture<List<Boolean>> written(TableRef table, int bucket, List<String> ids) {
-    byte[] request = Json.write(new Question(table, bucket, ids));
+    byte[] request = Json.write(new Question(table, bucket, ids, false));
     return askUntil(context.loop().nowMs() + Timeouts.HOLD_MS, table, bucket, request)
         .thenApply(answer -> List.of(Json.read(answer, Boolean[].class)));
   }
 
-  /**
-   * See {@link Owners#awaitWriters}. Only an owner that takes writes answers a question, and no
-   * route or client pauses for longer than a silence before it tries again.
-   */
+  /** See {@link Owners#awaitWriters}. Only an owner that takes writes answers a question. */
   public CompletableFuture<Void> awaitWriters(TableRef table, int buckets) {
-    return Futures.map(
-            IntStream.range(0, buckets).boxed().toList(),
-            bucket -> written(table, bucket, List.of()))
-        .thenCompose(_ -> context.loop().sleep(Timeouts.SILENT_MS));
+    long untilMs = context.loop().nowMs() + Timeouts.HANDOFF_MS;
+    return Futures.each(
+        IntStream.range(0, buckets).boxed().toList(),
+        bucket ->
+            directory
+                .peek(table, bucket)
+                .thenCompose(
+                    read ->
+                        read.record().epoch() == 0
+                            ? Futures.done()
+                            : askUntil(
+                                    untilMs,
+                                    table,
+                                    bucket,
+                                    Json.write(new Question(table, bucket, List.of(), true)))
+                                .thenAccept(_ -> {})));
   }
 
   /** A question waits for a bucket's next owner for as long as a write does. */
@@ -325,7 +339,8 @@ public final class Router {
         .thenCompose(
             _ -> {
               OwnedBucket bucket = ingest.accepting(question.table(), question.bucket());
-              if (bucket == null) {
+              if (bucket == null
+                  || (question.afterRespite() && !bucket.table().respite().isOver())) {
                 throw changingHands();
               }
               return ingest

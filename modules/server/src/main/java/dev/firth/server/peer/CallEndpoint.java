@@ -7,6 +7,7 @@ import dev.firth.server.net.Refusals;
 import dev.firth.server.peer.CallFrames.Frame;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.Map;
@@ -44,7 +45,8 @@ final class CallEndpoint extends SimpleChannelInboundHandler<Frame> {
   /** A caller that has stopped reading loses its answers, as {@code Peers} allows. */
   private static void answer(ChannelHandlerContext context, Frame answer) {
     if (context.channel().isWritable()) {
-      var _ = context.writeAndFlush(answer, context.voidPromise());
+      CallFrames.write(
+          context.channel(), answer.tag(), answer.label(), Unpooled.wrappedBuffer(answer.body()));
     }
   }
 

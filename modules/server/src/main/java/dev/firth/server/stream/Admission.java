@@ -139,7 +139,9 @@ final class Admission {
     caller.requireOwnRows(checked.schema(), share.rows(), share.rowCount());
     caller.spend(share.table().name(), share.rows().remaining());
     Answer ifNew = checked.ifNew() == null ? null : Refusals.answer(checked.ifNew());
-    server.relay.submit(share, forwarded, answers, tag, ifNew);
+    // A coordinator keeps its rows. They are copied here, where the check has left them in the
+    // cache.
+    server.relay.submit(share.spread() ? share.detached() : share, forwarded, answers, tag, ifNew);
   }
 
   private void hold(Share share, int tag, boolean afresh) {

@@ -133,6 +133,13 @@ final class BundleChecker {
     while (history.rows.size() < rows && commitFirst(history)) {}
   }
 
+  /** A bucket changes hands only with all its bundles decided. A drop closes it as it is. */
+  void handedOn(History history) {
+    if (!ledger.dropped(history.table)) {
+      relyOn(history, Long.MAX_VALUE);
+    }
+  }
+
   /** Something rests on a write's being committed. Tells whether the logs have all of it. */
   boolean counts(Write write) {
     for (Write piece : write.pieces().toList()) {

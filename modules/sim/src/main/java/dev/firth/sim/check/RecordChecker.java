@@ -106,7 +106,7 @@ final class RecordChecker {
   void bucketChanged(UUID table, int bucket, byte[] bytes) {
     BucketRecord next = Json.read(bytes, BucketRecord.class);
     History history = ledger.history(table, bucket);
-    ledger.bundles.relyOn(history, Long.MAX_VALUE);
+    ledger.bundles.handedOn(history);
     if (history.epoch == 0 && next.buckets() > 0 && bucket >= next.buckets() / 2) {
       Splits.split(
           world, ledger.history(table, bucket - next.buckets() / 2), history, next.buckets());
@@ -197,7 +197,7 @@ final class RecordChecker {
       IdSnapshot ids = recorded.get(history);
       if (history.owner.equals(id)) {
         checkpointed.remove(history);
-        ledger.bundles.relyOn(history, Long.MAX_VALUE);
+        ledger.bundles.handedOn(history);
         if (!ledger.dropped(history.table) && ids.through() != history.rows.size()) {
           world.fail("handoff is whole", id + " was retired with writes in " + history);
         }

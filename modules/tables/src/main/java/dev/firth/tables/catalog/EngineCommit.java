@@ -11,7 +11,6 @@ import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Rebase;
 import dev.firth.tables.commit.Splice;
 import dev.firth.tables.head.Head;
-import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.StoredHead;
 import dev.firth.tables.history.Thinner;
 import dev.firth.tables.rules.OutsideCommit;
@@ -108,7 +107,7 @@ final class EngineCommit {
     if (head.applied().has(once.id())) {
       return completedFuture(head);
     }
-    if (!writersAwaited && doublesAgain(table.progress())) {
+    if (!writersAwaited && request.commit().setsBuckets(2 * table.progress().bucketRecords())) {
       return awaitWriters(table).thenCompose(_ -> read()).thenCompose(this::attempt);
     }
     long waitingMs = context.loop().wallMs();
@@ -178,14 +177,9 @@ final class EngineCommit {
             .isPresent();
   }
 
-  private boolean doublesAgain(Progress progress) {
-    return (progress.doubling() || progress.doublings() > 0)
-        && request.commit().setsBuckets(2 * progress.bucketRecords());
-  }
-
   /**
-   * Writes that have waited for one doubling must not wait for the next too. If they cannot be
-   * served in a handoff's time, then doublings are not what holds them up.
+   * Writes that have waited for a handoff must not wait for a doubling too. If they cannot be
+   * served in a handoff's time, then handoffs are not what holds them up.
    */
   private CompletableFuture<Void> awaitWriters(Head.Table table) {
     writersAwaited = true;
