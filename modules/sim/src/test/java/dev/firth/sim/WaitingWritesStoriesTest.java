@@ -49,8 +49,12 @@ final class WaitingWritesStoriesTest {
     List<Stream> streams =
         IntStream.range(0, 16).mapToObj(n -> story.stream(n).via(first.name()).patient()).toList();
     Host other = story.rig.running().stream().filter(h -> h != first).findFirst().orElseThrow();
+    story.until(WholeWrite.send(streams, "finds the owners").getFirst()::acknowledged);
     story.keepTime();
     story.faults.pause(other, 1_300);
+    // The write must not be proposed yet, so it waits behind one that has been.
+    WholeWrite.send(streams, "proposed");
+    story.world.run(100);
     List<Write> write = WholeWrite.send(streams, "waits");
     story.world.run(100);
     assertThat(write).noneMatch(Write::acknowledged);
