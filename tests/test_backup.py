@@ -1,6 +1,7 @@
 """A backup that is taken as the manual says restores every acknowledged row, and its write IDs."""
 
 import os
+import re
 import signal
 from pathlib import Path
 
@@ -9,8 +10,9 @@ import pytest
 from pyarrow import fs
 
 import firth
-from dev_cluster import DevCluster, await_exit, dev_cluster, eventually
+from dev_cluster import ROOT, DevCluster, await_exit, dev_cluster, eventually
 from test_damage import create, damage, get, put, write
+from test_manual import run_example
 
 
 def keys(cluster: DevCluster) -> list[str]:
@@ -58,3 +60,37 @@ def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how
                 writer.flush()
             writer.write({"robot": "r"})
             client.close()
+
+
+def test_the_drill_works_on_another_store_and_another_prefix_is_refused(tmp_path: Path) -> None:
+    back_up, restore = re.findall(
+        r"```python\n(.*?)```", (ROOT / "docs/backup.md").read_text(), re.S
+    )
+    with dev_cluster(tmp_path, nodes=1) as cluster:
+        create(cluster, "test.kept")
+        acknowledge(cluster, "w:0")
+        cluster.read("test.kept", 1)
+        cluster.nodes[0].stop()
+        run_example(cluster, "python", back_up, tmp_path)
+
+        for key in keys(cluster):
+            put(cluster, f"copy/{key}", get(cluster, key))
+        port = cluster.url.rpartition(":")[2]
+        refused = cluster.firth("serve", "--store", "s3://firth/copy", "--port", port, check=False)
+        assert refused.returncode != 0
+        assert "s3://firth/copy/ is a copy of the cluster at s3://firth/" in refused.stderr
+
+    (tmp_path / "drill").mkdir()
+    with dev_cluster(tmp_path / "drill", nodes=1) as drill:
+        node = drill.nodes[0]
+        node.stop()
+        drill.filesystem().delete_dir_contents("firth")
+        run_example(drill, "python", restore, tmp_path)
+
+        with drill.serving(node.name, int(node.http.rpartition(":")[2])):
+            assert drill.firth("scan", "test.kept", "--count").stdout.strip() == "1"
+            acknowledge(drill, "w:0")
+            acknowledge(drill, "w:1")
+            assert write(drill, "test.kept", "w:0")[1]["parts"][0]["duplicate"]
+            assert drill.read("test.kept", 2).num_rows == 2
+            assert not damage(drill)

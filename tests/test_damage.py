@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
-from pyarrow import fs
 
 from browser import browser
 from dev_cluster import ROOT, DevCluster, await_exit, dev_cluster, eventually
@@ -104,23 +103,3 @@ def test_the_manuals_steps_free_the_name_of_a_head_that_was_lost_under_writes(
             assert not damage(cluster)
             kept = cluster.filesystem().get_file_info([f.removeprefix("s3://") for f in files])
             assert [found.is_file for found in kept] == [True]
-
-
-def test_a_copy_under_another_prefix_takes_no_writes(tmp_path: Path) -> None:
-    with dev_cluster(tmp_path, nodes=1) as cluster:
-        create(cluster, "test.copied")
-        assert write(cluster, "test.copied", "w:1")[0] == 200
-        original = cluster.nodes[0]
-        original.stop()
-        bucket = cluster.store["bucket"]
-        for found in cluster.filesystem().get_file_info(fs.FileSelector(bucket, recursive=True)):
-            if found.is_file:
-                key = found.path.removeprefix(f"{bucket}/")
-                put(cluster, f"copy/{key}", get(cluster, key))
-
-        cluster.store["bucket"] += "/copy"
-        with cluster.serving(original.name, int(original.http.rpartition(":")[2])):
-            status, answer = write(cluster, "test.copied", "w:2")
-            assert status == 503
-            assert "is a copy" in answer["error"]["message"]
-            assert [found["table"] for found in damage(cluster)] == ["test.copied"]

@@ -14,6 +14,7 @@ import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,9 @@ import software.amazon.awssdk.core.exception.SdkException;
 final class ScanCommand implements Callable<Integer> {
   private static final int SCREEN_ROWS = 50;
   private static final int CELL_CHARS = 40;
+
+  /** Longer than a failover. Past that, whoever waits for the rows should see the error. */
+  private static final Duration RETRY_FOR = Duration.ofSeconds(20);
 
   @Parameters(paramLabel = "TABLE", description = "As namespace.table.")
   String name = "";
@@ -88,7 +92,7 @@ final class ScanCommand implements Callable<Integer> {
     }
     Map<String, String> store =
         endpoint == null ? Map.of() : Map.of("s3.endpoint", endpoint.toString());
-    try (FirthClient client = FirthClient.connect(node.settings())) {
+    try (FirthClient client = FirthClient.connect(node.settings().withGiveUpAfter(RETRY_FOR))) {
       BaseTable table = CatalogTable.load(client.api(), name, store);
       try (FileIO _ = table.io()) {
         print(version == null ? table.newScan() : scanAt(table, version));

@@ -32,8 +32,10 @@ import dev.firth.server.peer.NettyPeers;
 import dev.firth.server.status.Metrics;
 import dev.firth.server.stream.Sender;
 import dev.firth.server.stream.StreamServers;
+import dev.firth.store.Storage;
 import dev.firth.store.Store;
 import dev.firth.store.StoreProbe;
+import dev.firth.tables.head.PrefixCheck;
 import dev.firth.wire.Frames;
 import io.grpc.Server;
 import io.netty.channel.EventLoopGroup;
@@ -99,8 +101,11 @@ public final class NodeServer implements AutoCloseable {
     var probe =
         Futures.enter(
             loop, () -> StoreProbe.check(loop, environment.store(), environment.pulseStore()));
+    var prefix =
+        Futures.enter(loop, () -> PrefixCheck.run(loop, new Storage(loop, environment.store())));
     Rehearsal.run(environment.allocator());
     probe.join();
+    prefix.join();
     Node started = onLoop(() -> node = new Node(environment, settings.node()));
     Acquaintances acquaintances = onLoop(() -> new Acquaintances(loop, peers, started.identity()));
     listen(started, acquaintances, loadRules(started));

@@ -15,9 +15,14 @@ import dev.firth.cluster.directory.BucketRecord;
 import dev.firth.ids.Packs;
 import dev.firth.runtime.Json;
 import dev.firth.sim.load.Stream;
+import dev.firth.store.Marks;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The collection of packs of write IDs, while one table's head is corrupt. */
@@ -25,14 +30,28 @@ class IdsBesideDamageStoriesTest {
   private static final long GRACE_MS = 6_000;
 
   @Test
-  @ExpectedToFail(
-      value = "Without its head, nothing shows that a table's records name all of its packs",
-      withExceptions = AssertionError.class)
   void otherTablesPacksAreCollected() {
+    assertOtherPacksGo(_ -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node that never saw the head cannot tell that the table's records are all there",
+      withExceptions = AssertionError.class)
+  void otherTablesPacksAreCollectedAfterARestart() {
+    assertOtherPacksGo(
+        story -> {
+          drainAll(story);
+          startAll(story);
+        });
+  }
+
+  private static void assertOtherPacksGo(Consumer<Story> afterDamage) {
     Story story = new Story(0, 1, GRACE_MS);
     Stream other = story.another("other");
     settle(story, story.stream(0));
     Runnable repair = corruptHead(story);
+    afterDamage.accept(story);
     story.writeFor(other, A_WHILE_MS);
     List<String> packs = store(story).keysUnder(Packs.PREFIX);
 
@@ -78,6 +97,23 @@ class IdsBesideDamageStoriesTest {
           goBack.run();
           story.rig.checks().replaced(bucketKey(story));
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gone back", "lost"})
+  void noPackGoesIfOnlyAMarkShowsThatARecordIs(String harm) {
+    Story story = new Story(0, 1, GRACE_MS);
+    Stream other = story.another("other");
+    settle(story, story.stream(0));
+    corruptHead(story);
+    String mark = Marks.PREFIX + bucketKey(story) + (harm.equals("lost") ? "99" : "");
+    store(story).plant(mark, Json.write(Map.of("counter", 1_000)));
+    story.writeFor(other, A_WHILE_MS);
+    List<String> packs = store(story).keysUnder(Packs.PREFIX);
+
+    story.writeFor(other, 4 * A_WHILE_MS);
+
+    assertThat(store(story).keysUnder(Packs.PREFIX)).containsAll(packs);
   }
 
   private static void assertPacksStay(long seed, BiConsumer<Story, Runnable> harm) {

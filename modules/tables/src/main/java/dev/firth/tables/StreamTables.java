@@ -74,8 +74,17 @@ public interface StreamTables {
   /** Reports a flush's files to compaction. See {@link CompactionPauses#ask}. */
   CompletableFuture<Long> pauseAfter(TableRef table, int files);
 
-  /** The committed offsets of every table. This reads every head. */
-  CompletableFuture<Map<TableRef, List<Long>>> offsets();
+  /**
+   * The committed offsets of all tables.
+   *
+   * @param damaged the tables whose heads are damaged, and whose offsets are the last ones seen
+   */
+  record Offsets(Map<TableRef, List<Long>> byTable, List<TableRef> damaged) {
+    public static final Offsets NONE = new Offsets(Map.of(), List.of());
+  }
+
+  /** Reads every head. A damaged one fails this, unless it is cached or in an earlier result. */
+  CompletableFuture<Offsets> offsets(Offsets earlier);
 
   /** Fetches what {@link #rescue} would need, because it is likely to be called soon. */
   CompletableFuture<Void> warm(TableRef table);

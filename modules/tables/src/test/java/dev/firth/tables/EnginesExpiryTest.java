@@ -24,7 +24,6 @@ import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An engine expires snapshots while others write and read the table. */
 final class EnginesExpiryTest extends HistoryFixture {
@@ -32,10 +31,10 @@ final class EnginesExpiryTest extends HistoryFixture {
   void itIsMadeThoughAnotherEngineCommitsFasterThanARootIsWritten() {
     table = cluster.create(1);
     stream(6);
-    long oldest = SnapshotUtil.oldestAncestor(cluster.read()).snapshotId();
+    List<Long> oldest = SnapshotUtil.currentAncestorIds(cluster.read()).subList(4, 6);
     cluster.store.latency = true;
 
-    var expiry = post(1, Map.of("action", "remove-snapshots", "snapshot-ids", List.of(oldest)));
+    var expiry = post(1, Map.of("action", "remove-snapshots", "snapshot-ids", oldest));
     for (int i = 0; !expiry.isDone(); i++) {
       var other = post(0, Map.of("action", "set-properties", "updates", Map.of("step", "" + i)));
       assertThat(cluster.loop.await(other).status()).isEqualTo(200);
@@ -43,7 +42,7 @@ final class EnginesExpiryTest extends HistoryFixture {
     }
 
     assertThat(expiry.join().status()).isEqualTo(200);
-    assertThat(cluster.read().snapshot(oldest)).isNull();
+    assertThat(cluster.read().snapshot(oldest.getLast())).isNull();
     assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(6);
     Reachable.checkNothingIsMissing(cluster);
   }
@@ -90,9 +89,6 @@ final class EnginesExpiryTest extends HistoryFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The commit does not tell that the expiry named an ID",
-      withExceptions = AssertionError.class)
   void readersOfTheCurrentVersionGoOnWhenItsParentIsExpiredById() {
     table = cluster.create(1);
     stream(2);

@@ -12,6 +12,7 @@ import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.Packs;
 import dev.firth.runtime.Futures;
 import dev.firth.store.Listed;
+import dev.firth.store.Marks;
 import dev.firth.store.Storage;
 import dev.firth.store.Stored;
 import dev.firth.tables.Owners;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ public final class IdCollector {
   private final StreamTables streams;
   private final BucketRecords records;
   private final Map<String, Long> committed = new HashMap<>();
+  private final Map<String, Long> markedEpochs = new HashMap<>();
   private final Map<String, CompletableFuture<NodeRecord>> nodes = new HashMap<>();
   private final Map<String, CompletableFuture<Holdings>> holdings = new HashMap<>();
   private final Map<String, Long> settledBelow = new HashMap<>();
@@ -54,7 +57,11 @@ public final class IdCollector {
   /** Set when a swap that the pass cannot see may still land, and name any pack. */
   private boolean unsure;
 
-  private IdCollector(Context context) {
+  /** What the last pass read of the heads, until this one has read them. */
+  private final AtomicReference<StreamTables.Offsets> lastOffsets;
+
+  private IdCollector(Context context, AtomicReference<StreamTables.Offsets> lastOffsets) {
+    this.lastOffsets = lastOffsets;
     this.storage = context.storage();
     this.streams = context.streams();
     this.records = new BucketRecords(context);
@@ -70,6 +77,7 @@ public final class IdCollector {
     long periodMs = Math.clamp(graceMs / 4, MIN_PERIOD_MS, MAX_PERIOD_MS);
     long bornMs = context.loop().nowMs();
     AtomicLong dueMs = new AtomicLong(bornMs);
+    var lastOffsets = new AtomicReference<>(StreamTables.Offsets.NONE);
     if (periodMs / LOOKS_PER_PERIOD > MIN_PERIOD_MS) {
       // Rows that an old roster has left without an heir should not wait for the first pass.
       context
@@ -94,7 +102,7 @@ public final class IdCollector {
                 return Futures.done();
               }
               long waitMs = Math.min(periodMs, startMs - bornMs);
-              IdCollector pass = new IdCollector(context);
+              IdCollector pass = new IdCollector(context, lastOffsets);
               CompletableFuture<Void> collected = pass.run();
               // One table's damage fails the pass, and must not leave other tables' rows without an
               // heir.
@@ -143,15 +151,35 @@ public final class IdCollector {
 
   private CompletableFuture<Void> readBuckets() {
     return streams
-        .offsets()
+        .offsets(requireNonNull(lastOffsets.get()))
         .thenCompose(
-            offsets ->
-                keys(BucketRecords.PREFIX)
-                    .thenCompose(
-                        keys ->
-                            expect(offsets, Set.copyOf(keys))
-                                .thenCompose(
-                                    _ -> Waves.each(keys, Waves.RECORDS, this::readBucket))));
+            offsets -> {
+              lastOffsets.set(offsets);
+              return (offsets.damaged().isEmpty() ? Futures.done() : readMarks())
+                  .thenCompose(_ -> keys(BucketRecords.PREFIX))
+                  .thenCompose(
+                      keys -> {
+                        Set<String> listed = Set.copyOf(keys);
+                        unsure |= !listed.containsAll(markedEpochs.keySet());
+                        return expect(offsets.byTable(), listed)
+                            .thenCompose(_ -> Waves.each(keys, Waves.RECORDS, this::readBucket));
+                      });
+            });
+  }
+
+  /** A damaged head may have moved since it was last seen, so marks must vouch for the records. */
+  private CompletableFuture<Void> readMarks() {
+    return keys(Marks.PREFIX + BucketRecords.PREFIX)
+        .thenCompose(
+            marks ->
+                Waves.each(
+                    marks,
+                    Waves.RECORDS,
+                    key ->
+                        storage
+                            .marks()
+                            .read(key.substring(Marks.PREFIX.length()))
+                            .thenAccept(mark -> markedEpochs.put(mark.key(), mark.counter()))));
   }
 
   /** A bucket that has rows has a record. Were that missing, its packs would look like garbage. */
@@ -183,6 +211,7 @@ public final class IdCollector {
               Stored<BucketRecord> record = Stored.require(key, found, BucketRecord.class);
               name(record.value().ids());
               unsure |= splitMeanwhile(key, record.value());
+              unsure |= record.value().epoch() < markedEpochs.getOrDefault(key, 0L);
               return state(record.value().owner())
                   .thenCompose(
                       state -> {

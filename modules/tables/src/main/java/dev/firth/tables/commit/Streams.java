@@ -133,8 +133,8 @@ public final class Streams implements StreamTables {
   }
 
   @Override
-  public CompletableFuture<Map<TableRef, List<Long>>> offsets() {
-    return heads.offsets();
+  public CompletableFuture<Offsets> offsets(Offsets earlier) {
+    return heads.offsets(earlier);
   }
 
   @Override

@@ -44,18 +44,6 @@ public final class ExpiryGuard {
         && !after.snapshotIds().containsAll(before.snapshotIds());
   }
 
-  /**
-   * Whether the table's shape makes that library clean up by reach after this expiry. A root that
-   * has delete files brings the guard with it.
-   */
-  static boolean leadsToCleanupByReach(Metadata before, Metadata after) {
-    return after.refs().size() > 1
-        || !before.lineage().containsAll(before.snapshotIds())
-        || isMissing(before, after)
-        || before.snapshots().stream()
-            .anyMatch(s -> s.summary().path(SnapshotSummary.TOTAL_DELETE_FILES_PROP).asLong() > 0);
-  }
-
   /** Whether an engine that had loaded this metadata could go wrong without the guard. */
   private static boolean neededBy(Metadata metadata) {
     Set<Long> main = metadata.lineage();

@@ -184,9 +184,7 @@ public final class OutsideCommit {
                         : snap)
             .toList();
     Metadata next = withLogs(before, after.withSnapshots(snapshots), nowMs);
-    return ExpiryGuard.leadsToCleanupByReach(before, next) && !removesDefinitions()
-        ? HistoryRules.withParentsSpared(before, next, nowMs)
-        : next;
+    return removesDefinitions() ? next : HistoryRules.withParentsSpared(before, next, nowMs);
   }
 
   /** An expired snapshot may have used the schemas and specs that go with it. */
