@@ -32,7 +32,7 @@ final class TokenCommand implements Callable<Integer> {
       required = true,
       split = ",",
       paramLabel = "SCOPE",
-      description = "Any of read, write, import and admin.")
+      description = "Any of read, write, evolve, import and admin.")
   List<Scope> scopes = new ArrayList<>();
 
   @Option(

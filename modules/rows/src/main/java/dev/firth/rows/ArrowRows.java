@@ -5,28 +5,29 @@ import dev.firth.rows.arrow.Budget;
 import dev.firth.rows.arrow.Messages;
 import dev.firth.rows.arrow.Messages.Framed;
 import dev.firth.rows.format.Bytes;
-import dev.firth.wire.Limits;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Reads the writes of one Arrow stream. For one thread at a time. It keeps none of the buffers that
  * it is given, and each method throws INVALID or TOO_LARGE for data that it cannot take.
  */
 public final class ArrowRows {
-  private final RowSchema schema;
+
   private final BatchReader reader;
 
-  private ArrowRows(RowSchema schema, BatchReader reader) {
-    this.schema = schema;
+  private ArrowRows(BatchReader reader) {
     this.reader = reader;
   }
 
   /** Takes the flatbuffer Message, as in FlightData's data_header. */
   public static ArrowRows bind(RowSchema schema, ByteBuffer schemaMessage) {
+    boolean takesUnknown = schema.rescuesFields() || schema.rules().addsFields();
+    var rules = new BatchReader.Rules(schema.rules().times(), takesUnknown, schema.rescuesRows());
     return new ArrowRows(
-        schema, Messages.guarded(() -> new BatchReader(schema.row(), schemaMessage)));
+        Messages.guarded(() -> new BatchReader(schema.row(), rules, schemaMessage)));
   }
 
   /** Keeps the message if it is a dictionary batch, which is no write, and says whether it was. */
@@ -39,33 +40,44 @@ public final class ArrowRows {
     return reader.dictionaryBytes();
   }
 
-  /** Checked rows by ascending bucket, on the heap; empty if the batch has no rows. */
-  public List<BucketRows> convert(ByteBuffer batchHeader, ByteBuffer body) {
-    Bytes out = new Bytes(body.remaining(), Limits.WRITE_BYTES);
-    return schema.split(
-        out, Messages.guarded(() -> reader.read(batchHeader, body, new Budget(), 0, out)));
+  /** One record batch, as a write in the schema that this was bound to. */
+  public Conversion.Source batch(ByteBuffer header, ByteBuffer body) {
+    return conversion ->
+        read(header, body, new Budget(), conversion, conversion.begin(body.remaining()));
   }
 
   /** All the batches of an IPC stream, as one write. */
-  public static List<BucketRows> parseStream(RowSchema schema, byte[] ipcStream) {
-    ByteBuffer stream = ByteBuffer.wrap(ipcStream).order(ByteOrder.LITTLE_ENDIAN);
-    Bytes out = new Bytes(ipcStream.length, Limits.WRITE_BYTES);
-    return schema.split(out, Messages.guarded(() -> readStream(schema, stream, out)));
+  public static Conversion.Source stream(byte[] ipcStream) {
+    return conversion -> {
+      ByteBuffer stream = ByteBuffer.wrap(ipcStream).order(ByteOrder.LITTLE_ENDIAN);
+      Framed first = next(stream).orElseThrow(() -> Messages.malformed("the stream has no schema"));
+      ArrowRows rows = bind(conversion.schema(), first.header());
+      Bytes out = conversion.begin(ipcStream.length);
+      Budget budget = new Budget();
+      while (next(stream).orElse(null) instanceof Framed(ByteBuffer header, ByteBuffer body)) {
+        if (!Messages.guarded(() -> rows.reader.acceptDictionary(header, body, budget))) {
+          rows.read(header, body, budget, conversion, out);
+        }
+      }
+    };
   }
 
-  private static int readStream(RowSchema schema, ByteBuffer stream, Bytes out) {
-    Framed first = Messages.next(stream);
-    if (first == null) {
-      throw Messages.malformed("the stream has no schema");
-    }
-    BatchReader reader = new BatchReader(schema.row(), first.header());
-    Budget budget = new Budget();
-    int rows = 0;
-    for (Framed next = Messages.next(stream); next != null; next = Messages.next(stream)) {
-      if (!reader.acceptDictionary(next.header(), next.body(), budget)) {
-        rows = reader.read(next.header(), next.body(), budget, rows, out);
-      }
-    }
-    return rows;
+  /** As {@link Conversion#read}, for an IPC stream without an ID. */
+  public static List<BucketRows> parseStream(RowSchema schema, byte[] ipcStream) {
+    return new Conversion(schema, "").read(stream(ipcStream));
+  }
+
+  private static Optional<Framed> next(ByteBuffer stream) {
+    return Messages.guarded(() -> Optional.ofNullable(Messages.next(stream)));
+  }
+
+  private void read(
+      ByteBuffer header, ByteBuffer body, Budget budget, Conversion conversion, Bytes out) {
+    var _ =
+        Messages.guarded(
+            () -> {
+              reader.read(header, body, budget, out, conversion.unknownFields(), conversion::add);
+              return out;
+            });
   }
 }

@@ -1,56 +1,137 @@
 package dev.firth.rows;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.format.RowChecker;
 import dev.firth.rows.format.Utf8;
-import dev.firth.rows.text.RowParser;
+import dev.firth.rows.text.JsonRow;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import dev.firth.wire.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a write from JSON. */
 public final class JsonRows {
-  private JsonRows() {}
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
-  /**
-   * Checked rows by ascending bucket; empty if the body has no rows. Throws INVALID or TOO_LARGE.
-   *
-   * @param lines whether the body is an object on each line, rather than one object or one array
-   */
+  private final Conversion conversion;
+  private final byte[] body;
+  private final ByteBuffer view;
+  private final boolean lines;
+  private final boolean rescues;
+  private final JsonRow row;
+
+  private JsonRows(Conversion conversion, byte[] body, boolean lines) {
+    RowSchema schema = conversion.schema();
+    this.conversion = conversion;
+    this.body = body;
+    this.lines = lines;
+    view = RowBytes.littleEndian(ByteBuffer.wrap(body));
+    rescues = schema.rescuesRows();
+    Bytes out = conversion.begin(body.length / 2 + 64);
+    row = new JsonRow(schema.row(), out, schema.rules().times(), conversion.unknownFields());
+  }
+
+  /** {@code lines} says that the body is an object on each line, and not one object or array. */
+  public static Conversion.Source of(byte[] body, boolean lines) {
+    return conversion -> new JsonRows(conversion, body, lines).read();
+  }
+
+  /** As {@link Conversion#read}, for a write without an ID. */
   public static List<BucketRows> parse(RowSchema schema, byte[] body, boolean lines) {
-    int malformedAt = Utf8.firstError(RowBytes.littleEndian(ByteBuffer.wrap(body)), 0, body.length);
-    if (malformedAt >= 0) {
+    return new Conversion(schema, "").read(of(body, lines));
+  }
+
+  private void read() {
+    int mark = BYTE_ORDER_MARK.length;
+    int at =
+        Arrays.equals(body, 0, Math.min(mark, body.length), BYTE_ORDER_MARK, 0, mark) ? mark : 0;
+    int malformedAt = Utf8.firstError(view, 0, body.length);
+    if (malformedAt < 0) {
+      at = readWellFormed(at);
+    } else if (!lines || !rescues) {
       throw new FirthException(
           ErrorCode.INVALID, "The body is not valid UTF-8 at byte " + (malformedAt + 1));
     }
-    Bytes out = new Bytes(body.length / 2 + 64, Limits.WRITE_BYTES);
-    RowParser parser = new RowParser(schema.row(), out);
-    int rows = 0;
-    try (JsonParser json = RowParser.JSON.createParser(body)) {
+    while (at < body.length) {
+      at = JsonRow.isSpace(body[at]) ? at + 1 : readLine(at);
+    }
+  }
+
+  /** Returns where the JSON stops being well formed. Only lines can be told apart from there on. */
+  private int readWellFormed(int from) {
+    try (JsonParser json = row.open(body, from, body.length)) {
       JsonToken token = json.nextToken();
       boolean array = !lines && token == JsonToken.START_ARRAY;
-      token = array ? json.nextToken() : token;
-      while (token != null && token != JsonToken.END_ARRAY && (lines || array || rows == 0)) {
-        parser.object(json);
-        rows++;
+      if (array) {
+        row.pass();
+        token = json.nextToken();
+      }
+      while (token != null
+          && token != JsonToken.END_ARRAY
+          && (lines || array || conversion.rowCount() == 0)) {
+        conversion.add(row);
         token = json.nextToken();
       }
       if ((array ? json.nextToken() : token) != null) {
-        throw new BadValue("", "more follows the JSON value; is this application/x-ndjson?");
+        throw new BadValue("", "more follows the JSON value; is this application/x-ndjson?")
+            .inRow(conversion.rowCount() + 1L);
       }
-    } catch (BadValue bad) {
-      throw bad.inRow(rows + 1L);
-    } catch (IOException malformed) {
-      throw malformed(malformed).inRow(rows + 1L);
+      return body.length;
+    } catch (IOException e) {
+      if (!lines) {
+        throw malformed(e).inRow(conversion.rowCount() + 1L);
+      }
+      return row.end();
     }
-    return schema.split(out, rows);
+  }
+
+  /** Returns the line's end. */
+  private int readLine(int from) {
+    int next = from;
+    while (next < body.length && body[next] != '\n') {
+      next++;
+    }
+    int to = body[next - 1] == '\r' ? next - 1 : next;
+    try {
+      if (findDamage(from, to) instanceof BadValue why) {
+        row.setMalformed(body, from, to, why);
+        conversion.add(row);
+        return next;
+      }
+      try (JsonParser json = row.open(body, from, to)) {
+        while (json.nextToken() != null) {
+          conversion.add(row);
+        }
+      }
+      return next;
+    } catch (IOException e) {
+      throw malformed(e).inRow(conversion.rowCount() + 1L);
+    }
+  }
+
+  private @Nullable BadValue findDamage(int from, int to) {
+    if (Utf8.firstError(view, from, to) >= 0) {
+      return new BadValue("", RowChecker.NOT_UTF8);
+    }
+    try (JsonParser json = row.open(body, from, to)) {
+      while (json.nextToken() != null) {
+        json.skipChildren();
+      }
+      return null;
+    } catch (IOException e) {
+      // A rescued row's reason is compared in a retry, so it cannot be in a library's words.
+      return rescues ? new BadValue("", "malformed JSON") : malformed(e);
+    }
   }
 
   private static BadValue malformed(IOException cause) {

@@ -1,10 +1,13 @@
 package dev.firth.rows;
 
+import com.google.protobuf.Descriptors.Descriptor;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
+import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
 import dev.firth.rows.format.RowChecker;
+import dev.firth.rows.format.Swelling;
 import dev.firth.rows.text.TextValues;
 import dev.firth.wire.BucketHash;
 import dev.firth.wire.ErrorCode;
@@ -12,6 +15,7 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.RowOrder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +23,7 @@ import java.util.Set;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
 
 /** One schema of a table, compiled. Immutable, and safe for any thread. */
 public final class RowSchema {
@@ -37,9 +42,21 @@ public final class RowSchema {
   private final int buckets;
   private final int columns;
   private final PartitionLimits limits;
+  private final WriteRules rules;
+  private final Collection<Schema> history;
+  private volatile @Nullable Descriptor protobuf;
 
   private RowSchema(
-      Schema schema, Schema current, PartitionSpec spec, Field row, int keyIndex, int buckets) {
+      Schema schema,
+      Schema current,
+      PartitionSpec spec,
+      Field row,
+      int keyIndex,
+      int buckets,
+      WriteRules rules,
+      Collection<Schema> history) {
+    this.rules = rules;
+    this.history = history;
     this.columns = StreamLayout.columns(current);
     this.limits = new PartitionLimits(row, current, spec, columns);
     this.schema = schema;
@@ -63,7 +80,15 @@ public final class RowSchema {
     Field key = row.children[keyIndex];
     return switch (key.kind) {
       case INT, LONG, DECIMAL, FIXED, STRING, BINARY ->
-          new RowSchema(schema, layout.schema(), layout.spec(), row, keyIndex, layout.buckets());
+          new RowSchema(
+              schema,
+              layout.schema(),
+              layout.spec(),
+              row,
+              keyIndex,
+              layout.buckets(),
+              layout.rules(),
+              layout.schemas().values());
       case BOOLEAN, FLOAT, DOUBLE, STRUCT, LIST, MAP ->
           throw invalid("Column '" + key.path + "' is a " + key.type + ", which cannot be a key");
     };
@@ -71,7 +96,55 @@ public final class RowSchema {
 
   /** The rows of a table that need not have a bucket key, as imports write them. */
   public static RowSchema unkeyed(Schema schema, PartitionSpec spec) {
-    return new RowSchema(schema, schema, spec, Field.row(writtenColumns(schema), spec), NO_KEY, 1);
+    return new RowSchema(
+        schema,
+        schema,
+        spec,
+        Field.row(writtenColumns(schema), spec),
+        NO_KEY,
+        1,
+        WriteRules.STRICT,
+        List.of());
+  }
+
+  /** The same for a schema that has more columns after those of each struct. */
+  RowSchema with(Schema wider) {
+    Field widerRow = Field.row(writtenColumns(wider), spec, history);
+    return new RowSchema(wider, wider, spec, widerRow, keyIndex, buckets, rules, history);
+  }
+
+  public WriteRules rules() {
+    return rules;
+  }
+
+  /** An earlier schema may lack the columns that the rules call for. */
+  boolean rescuesFields() {
+    return rules.rescuesFields() && has(WriteRules.RESCUED_COLUMN, Kind.STRING);
+  }
+
+  boolean rescuesRows() {
+    return rules.rescuesRows()
+        && has(WriteRules.BAD_ROW_COLUMN, Kind.BINARY)
+        && has(WriteRules.BAD_REASON_COLUMN, Kind.STRING);
+  }
+
+  private boolean has(String column, Kind kind) {
+    int index = row.indexOf(column);
+    return index >= 0 && row.children[index].kind == kind;
+  }
+
+  /** The message that a protobuf row is. Throws INVALID if the table names none. */
+  Descriptor protobuf() {
+    Descriptor message = protobuf;
+    if (message == null) {
+      message = ProtobufTypes.message(rules);
+      protobuf = message;
+    }
+    return message;
+  }
+
+  int keyIndex() {
+    return keyIndex;
   }
 
   boolean isKeyed() {
@@ -181,7 +254,7 @@ public final class RowSchema {
     return true;
   }
 
-  Schema schema() {
+  public Schema schema() {
     return schema;
   }
 
@@ -206,6 +279,7 @@ public final class RowSchema {
   List<BucketRows> split(Bytes rows, int rowCount) {
     ByteBuffer bytes = rows.view();
     RowChecker checker = new RowChecker(row, bytes);
+    Swelling.growingTo(2L * Integer.BYTES * rowCount);
     int[] ends = new int[rowCount];
     int[] bucketOfRow = new int[rowCount];
     boolean mixed = false;

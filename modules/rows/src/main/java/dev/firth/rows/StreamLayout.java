@@ -7,6 +7,7 @@ import dev.firth.wire.Home;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types.NestedField;
@@ -18,7 +19,8 @@ import org.apache.iceberg.types.Types.NestedField;
  * @param schemas every schema that the table has had, by ID, with {@code _bucket} and {@code
  *     _offset}
  * @param specs likewise for partition specs
- * @param revision rises with each change of the schemas or the specs, or of which are current
+ * @param revision rises with each change of the schemas or the specs, of which are current, or of
+ *     the rules
  */
 public record StreamLayout(
     Map<Integer, Schema> schemas,
@@ -27,7 +29,8 @@ public record StreamLayout(
     int keyFieldId,
     int buckets,
     Map<Integer, PartitionSpec> specs,
-    int revision) {
+    int revision,
+    WriteRules rules) {
   public static final String KEY_PROPERTY = "firth.bucket-key";
   public static final String BUCKETS_PROPERTY = "firth.buckets";
   public static final String REVISION_PROPERTY = "firth.revision";
@@ -36,6 +39,18 @@ public record StreamLayout(
 
   /** What a field takes apart from its text: in its schema, in Iceberg's indexes, and compiled. */
   private static final long FIELD_BYTES = 300;
+
+  /** The layout of a table with strict rules. */
+  public StreamLayout(
+      Map<Integer, Schema> schemas,
+      int schemaId,
+      PartitionSpec spec,
+      int keyFieldId,
+      int buckets,
+      Map<Integer, PartitionSpec> specs,
+      int revision) {
+    this(schemas, schemaId, spec, keyFieldId, buckets, specs, revision, WriteRules.STRICT);
+  }
 
   /** The layout of a table that has had one spec, and a revision for each schema. */
   public StreamLayout(
@@ -50,7 +65,7 @@ public record StreamLayout(
 
   /** This layout, for files that are partitioned by another of the table's specs. */
   public StreamLayout in(PartitionSpec other) {
-    return new StreamLayout(schemas, schemaId, other, keyFieldId, buckets, specs, revision);
+    return new StreamLayout(schemas, schemaId, other, keyFieldId, buckets, specs, revision, rules);
   }
 
   /** As {@link #in(PartitionSpec)}. {@link Basis#NO_SPEC} stands for the current spec. */
@@ -61,7 +76,17 @@ public record StreamLayout(
   }
 
   public StreamLayout withBuckets(int count) {
-    return new StreamLayout(schemas, schemaId, spec, keyFieldId, count, specs, revision);
+    return new StreamLayout(schemas, schemaId, spec, keyFieldId, count, specs, revision, rules);
+  }
+
+  public StreamLayout with(WriteRules other) {
+    return new StreamLayout(schemas, schemaId, spec, keyFieldId, buckets, specs, revision, other);
+  }
+
+  /** This layout without the schemas after one, and so without the names that those brought. */
+  public StreamLayout upTo(int lastSchemaId) {
+    Map<Integer, Schema> kept = new TreeMap<>(schemas).headMap(lastSchemaId, true);
+    return new StreamLayout(kept, lastSchemaId, spec, keyFieldId, buckets, specs, revision, rules);
   }
 
   /** How many Parquet columns the current schema has, apart from the two that Firth fills in. */
@@ -73,7 +98,7 @@ public record StreamLayout(
     return leaves(RowSchema.writtenColumns(schema));
   }
 
-  private static int leaves(List<NestedField> fields) {
+  static int leaves(List<NestedField> fields) {
     int leaves = 0;
     for (NestedField field : fields) {
       leaves += field.type().isNestedType() ? leaves(field.type().asNestedType().fields()) : 1;

@@ -77,7 +77,8 @@ class ArrowRowsTest {
     ByteBuffer all = ByteBuffer.allocate(1000);
     for (Framed next = Messages.next(stream); next != null; next = Messages.next(stream)) {
       if (!flight.acceptDictionary(next.header(), next.body())) {
-        BucketRows write = flight.convert(next.header(), next.body()).getFirst();
+        BucketRows write =
+            new Conversion(SCHEMA, "").read(flight.batch(next.header(), next.body())).getFirst();
         rowCounts.add(write.rowCount());
         all.put(write.bytes());
       }
@@ -105,12 +106,14 @@ class ArrowRowsTest {
   @Test
   void refusesWhatWouldLoseSomething() {
     assertThatThrownBy(() -> ArrowRows.parseStream(SCHEMA, resource("nanoseconds.arrows")))
-        .hasMessage("Row 3, column 'at': 1 nanoseconds does not fit the type timestamptz");
+        .hasMessage(
+            "Row 3, column 'at': 1 nanoseconds does not fit the type timestamptz. A table with firth.time.nanos=truncate takes such times");
     assertThatThrownBy(() -> ArrowRows.parseStream(Layouts.of(), resource("nanoseconds.arrows")))
         .hasMessageStartingWith("Arrow schema, column 'at': the table has no such column");
     RowSchema textual = Layouts.of(optional(2, "at", Types.StringType.get()));
     assertThatThrownBy(() -> ArrowRows.parseStream(textual, resource("nanoseconds.arrows")))
-        .hasMessage("Arrow schema, column 'at': Arrow's Timestamp cannot fill the type string");
+        .hasMessageStartingWith(
+            "Arrow schema, column 'at': Arrow's Timestamp cannot fill the type string.");
   }
 
   @Test
@@ -135,6 +138,53 @@ class ArrowRowsTest {
       }
     }
     assertThat(refused).isGreaterThan(Mutations.ROUNDS / 4);
+  }
+
+  @ParameterizedTest
+  @FieldSource("STREAMS")
+  void unknownColumnsAreAddedOrRescuedInEveryLayout(String name) throws IOException {
+    byte[] stream = resource(name + ".arrows");
+    RowSchema wide =
+        Layouts.widened(
+            Layouts.with(Layouts.of(), WriteRules.UNKNOWN_FIELDS, "add"), ArrowRows.stream(stream));
+    RowSchema rescuing = Layouts.with(Layouts.of(), WriteRules.UNKNOWN_FIELDS, "rescue");
+
+    var expected = Layouts.read(SCHEMA, ArrowRows.parseStream(SCHEMA, stream)).getFirst();
+    var added = Layouts.read(wide, ArrowRows.parseStream(wide, stream)).getFirst();
+    Object rescued =
+        Layouts.read(rescuing, ArrowRows.parseStream(rescuing, stream))
+            .getFirst()
+            .getField("_rescued");
+
+    for (String column : List.of("flag", "clock")) {
+      assertThat(added.getField(column)).isNotNull().isEqualTo(expected.getField(column));
+      assertThat((String) rescued)
+          .containsPattern('"' + column + "\":\"?" + expected.getField(column));
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("STREAMS")
+  void aDamagedStreamIsRefusedOrRescued(String name) throws IOException {
+    RowSchema narrow =
+        Layouts.of(
+            optional(2, "at", Types.StringType.get()), optional(3, "count", Types.LongType.get()));
+    RowSchema rescuing =
+        Layouts.with(narrow, WriteRules.UNKNOWN_FIELDS, "rescue", WriteRules.BAD_ROWS, "rescue");
+    byte[] valid = resource(name + ".arrows");
+    Random random = new Random(name.hashCode());
+    int taken = 0;
+    for (int i = 0; i < Mutations.ROUNDS; i++) {
+      try {
+        for (BucketRows part : ArrowRows.parseStream(rescuing, Mutations.of(valid, random))) {
+          assertThat(rescuing.allIn(part.bytes(), part.rowCount(), 0)).isTrue();
+          taken++;
+        }
+      } catch (FirthException refusal) {
+        assertThat(refusal.code()).isIn(ErrorCode.INVALID, ErrorCode.TOO_LARGE);
+      }
+    }
+    assertThat(taken).isGreaterThan(Mutations.ROUNDS / 20);
   }
 
   private static byte[] resource(String name) throws IOException {

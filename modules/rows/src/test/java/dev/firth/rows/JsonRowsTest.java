@@ -141,7 +141,7 @@ class JsonRowsTest {
           long         | 9223372036854775808            | 'v': 9223372036854775808 does not fit
           long         | 1.5                            | 'v': 1.5 does not fit
           long         | 1e999999999                    | 'v': 1E+999999999 does not fit
-          long         | '1'                            | 'v': expected long, but found the string '1'
+          long         | '01'                           | 'v': expected long, but found the string '01'
           float        | 1e39                           | 'v': 1e39 does not fit
           float        | 1e-60                          | 'v': 1e-60 does not fit
           decimal(5,2) | 1.005                          | 'v': 1.005 does not fit
@@ -175,9 +175,9 @@ class JsonRowsTest {
     assertThatThrownBy(() -> parse(schema, "{'key':null}", true))
         .hasMessageContaining("key must not be null");
     assertThatThrownBy(() -> parse(schema, "{'key':'a','v':[{}]}", true))
-        .hasMessage("Row 1, column 'v.element.x': a value is required");
+        .hasMessageStartingWith("Row 1, column 'v.element.x': a value is required");
     assertThatThrownBy(() -> parse(schema, "{'key':'a','v':[null]}", true))
-        .hasMessage("Row 1, column 'v.element': expected an object, but found null");
+        .hasMessageStartingWith("Row 1, column 'v.element': expected an object, but found null");
   }
 
   @Test

@@ -190,7 +190,8 @@ public final class NodeServer implements AutoCloseable {
     BodyBudget bodies = new BodyBudget(settings.bodyBytes(), loop::nowMs);
     Connections connections = new Connections(settings.connections(), loop::nowMs);
     Metrics metrics = new Metrics(bodies, connections);
-    Intake intake = onLoop(() -> new Intake(loop, served.writes(), threads.parsers(), bodies));
+    Intake intake =
+        onLoop(() -> new Intake(loop, served.writes(), served::catalog, threads.parsers(), bodies));
     Routes routes =
         onLoop(
             () ->

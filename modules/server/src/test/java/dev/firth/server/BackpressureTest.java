@@ -70,7 +70,7 @@ class BackpressureTest {
   private final Server flight;
 
   BackpressureTest() throws IOException {
-    Intake intake = new Intake(loop, new HandWrites(), threads.parsers(), budget);
+    Intake intake = new Intake(loop, new HandWrites(), null, threads.parsers(), budget);
     Gate gate = new Gate(null, true);
     Connections seats = new Connections(new Connections.Limits(64 << 20, 1_000), loop::nowMs);
     Router router = new Router();

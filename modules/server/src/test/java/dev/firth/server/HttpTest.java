@@ -178,7 +178,16 @@ class HttpTest {
         .isEqualTo(415);
     assertThat(cluster.write(0, table, "w:1", body, "Content-Encoding", "br").status())
         .isEqualTo(415);
-    assertThat(cluster.send(0, "POST", "/api/tables/" + table + "/writes", body).text())
+    assertThat(
+            cluster
+                .send(
+                    0,
+                    "POST",
+                    "/api/tables/" + table + "/writes",
+                    body,
+                    "Content-Type",
+                    "application/json")
+                .text())
         .contains("Idempotency-Key");
     assertThat(exchange("GET /%zz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"))
         .startsWith("HTTP/1.1 400");

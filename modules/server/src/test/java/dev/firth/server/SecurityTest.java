@@ -64,8 +64,8 @@ class SecurityTest {
       delimiter = '|',
       textBlock =
           """
-          READ WRITE IMPORT ADMIN | GET    | /api/tables/fleet.events                   |
-          READ WRITE IMPORT ADMIN | GET    | /api/tables/fleet.events/buckets           |
+          READ WRITE EVOLVE IMPORT ADMIN | GET    | /api/tables/fleet.events                   |
+          READ WRITE EVOLVE IMPORT ADMIN | GET    | /api/tables/fleet.events/buckets           |
           READ WRITE ADMIN        | POST   | /api/tables/fleet.events/written           | {"bucket": 0, "ids": ["a"]}
           READ ADMIN              | GET    | /iceberg/v1/namespaces/fleet/tables/events |
           ADMIN                   | POST   | /iceberg/v1/namespaces/fleet/tables/events | {"requirements": [], "updates": []}
@@ -379,6 +379,37 @@ class SecurityTest {
 
   private static String[] bearer(String token) {
     return new String[] {"Authorization", "Bearer " + token};
+  }
+
+  @Test
+  void onlyTokensWithTheScopeAddColumns() throws Exception {
+    cluster.createTable("fleet.growing", 1);
+    cluster.sendAsNode(
+        "POST",
+        "/iceberg/v1/namespaces/fleet/tables/growing",
+        """
+        {"requirements": [], "updates": [{"action": "set-properties",
+          "updates": {"firth.unknown-fields": "add", "firth.bad-rows": "rescue"}}]}
+        """);
+    Instant expiry = Instant.now().plusSeconds(600);
+    String plain = "Bearer " + TOKENS.mint(Set.of(WRITE), List.of("*"), "r1", expiry);
+    String evolving =
+        "Bearer " + TOKENS.mint(Set.of(WRITE, Scope.EVOLVE), List.of("*"), "r1", expiry);
+    String rows = "{\"robot\": \"r1\", \"fresh\": 1}\ntorn";
+
+    var without = cluster.write(1, "fleet.growing", "r1:1", rows, "Authorization", plain);
+    var foreign =
+        cluster.write(
+            1, "fleet.growing", "r1:2", rows.replace("r1", "r2"), "Authorization", evolving);
+    String before = cluster.sendAsNode("GET", "/api/tables/fleet.growing", "").text();
+    var with = cluster.write(1, "fleet.growing", "r1:3", rows, "Authorization", evolving);
+    var retry = cluster.write(0, "fleet.growing", "r1:1", rows, "Authorization", evolving);
+
+    assertThat(without.json().findValuesAsText("row")).containsExactly("1", "2");
+    assertThat(foreign.status()).isEqualTo(403);
+    assertThat(before).doesNotContain("fresh");
+    assertThat(with.json().findValuesAsText("row")).containsExactly("2");
+    assertThat(retry.json().findValuesAsText("duplicate")).containsExactly("true");
   }
 
   private static String token(Scope scope, String tables) {

@@ -91,5 +91,12 @@ public sealed interface Answer {
   Answer PONG = new Pong();
 
   /** The share was not acknowledged. If the code allows a retry, it may still have been logged. */
-  record Refusal(ErrorCode code, String message) implements Answer {}
+  record Refusal(ErrorCode code, String message, int firstSchemaId) implements Answer {
+    /** The {@code firstSchemaId} of any refusal but one of a used ID. That has its first try's. */
+    public static final int NO_SCHEMA = -1;
+
+    public Refusal(ErrorCode code, String message) {
+      this(code, message, NO_SCHEMA);
+    }
+  }
 }

@@ -324,6 +324,9 @@ public final class Frames {
       String message = refusal.message();
       putText(out, refusal.code().text());
       putText(out, message.substring(0, Math.min(message.length(), MESSAGE_CHARS)));
+      if (refusal.firstSchemaId() != Answer.Refusal.NO_SCHEMA) {
+        Counts.put(out, refusal.firstSchemaId());
+      }
     }
     end(out, start, 0);
   }
@@ -333,7 +336,9 @@ public final class Frames {
     frame.position(MIN_BYTES);
     if (type(frame) == REFUSAL) {
       ErrorCode code = ErrorCode.parse(getText(frame, HEAD_BYTES, "error code"));
-      return new Answer.Refusal(code, getText(frame, HEAD_BYTES, "message"));
+      String message = getText(frame, HEAD_BYTES, "message");
+      return new Answer.Refusal(
+          code, message, frame.hasRemaining() ? Counts.getInt(frame) : Answer.Refusal.NO_SCHEMA);
     } else if (type(frame) == GRANT) {
       return new Answer.Grant(Counts.getLong(frame), getOwner(frame, lastOwner));
     } else if (type(frame) == PONG) {

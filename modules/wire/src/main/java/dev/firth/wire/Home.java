@@ -3,6 +3,7 @@ package dev.firth.wire;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bucket that decides whether a write ID is new to its table. It follows from the ID's text
@@ -40,6 +41,13 @@ public final class Home {
   /** What a writer's name ends with to be at home in a bucket. */
   public static String suffix(int bucket) {
     return "@" + bucket;
+  }
+
+  /** The key of an ID like {@code KEY:N} or {@code KEY/RUN:N}. Two keys never share an ID. */
+  public static @Nullable String keyNamedBy(String id) {
+    int end = id.lastIndexOf(':');
+    int slash = id.indexOf('/');
+    return end < 0 ? null : id.substring(0, slash >= 0 && slash < end ? slash : end);
   }
 
   public static int of(String id, KeyText keys, int buckets) {

@@ -62,7 +62,7 @@ final class Judge {
     if (verdict == null) {
       return Ruling.LATER;
     } else if (verdict != Repeats.Verdict.RETRY) {
-      return new Ruling.Refuse(Repeats.refusal(verdict, write.id(), table.known()));
+      return new Ruling.Refuse(Repeats.refusal(verdict, write.id(), table.known(), digests));
     }
     List<BucketRows> stored = pieces.stream().filter(p -> seen.containsKey(p.bucket())).toList();
     if (stored.size() == pieces.size()) {

@@ -129,19 +129,23 @@ public final class Repeats {
   }
 
   /** The refusal for any verdict but a retry. None of them changes the table. */
-  public static Answer.Refusal refusal(Verdict verdict, String id, Object bucket) {
+  public static Answer.Refusal refusal(
+      Verdict verdict, String id, Object bucket, List<Digest> first) {
+    int schemaId = first.isEmpty() ? Answer.Refusal.NO_SCHEMA : first.getFirst().schemaId();
     String used = "The ID '%s' was used in %s".formatted(id, bucket);
     return switch (verdict) {
       case OLDER_SCHEMA ->
           new Answer.Refusal(
               ErrorCode.CONFLICT,
               used
-                  + " with a newer schema. To have the rows compared, send them in the table's current schema under the same ID.");
+                  + " with a newer schema. To have the rows compared, send them in the table's current schema under the same ID.",
+              schemaId);
       case OTHER_ROWS ->
           new Answer.Refusal(
               ErrorCode.ID_REUSED,
               "The ID '%s' was used for other rows in %s. Each write needs its own ID."
-                  .formatted(id, bucket));
+                  .formatted(id, bucket),
+              schemaId);
       case NOT_FOUND ->
           new Answer.Refusal(
               ErrorCode.CONFLICT,

@@ -1,35 +1,57 @@
 package dev.firth.rows.arrow;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
+import dev.firth.rows.format.SentRow;
+import dev.firth.rows.format.TimeRules;
+import dev.firth.rows.format.UnknownFields;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.arrow.flatbuf.DictionaryBatch;
 import org.apache.arrow.flatbuf.Endianness;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.RecordBatch;
 import org.apache.arrow.flatbuf.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the record batches of one Arrow stream as rows. Call it under {@link Messages#guarded}.
  */
 public final class BatchReader {
-  private final List<Dictionary> dictionaries = new ArrayList<>();
-  private final Vector rows;
+  /** What a table does with values that it cannot take as they are. */
+  public record Rules(TimeRules times, boolean takesUnknownFields, boolean rescuesRows) {}
 
-  public BatchReader(Field row, ByteBuffer schemaMessage) {
+  private final List<Dictionary> dictionaries = new ArrayList<>();
+  private final Binder.Struct rows;
+  private final JsonBinder.@Nullable Bound rowsAsJson;
+  private @Nullable UnknownFields unknownFields;
+
+  public BatchReader(Field row, Rules rules, ByteBuffer schemaMessage) {
     Schema schema =
         Messages.header(Messages.parse(schemaMessage), MessageHeader.Schema, new Schema());
     if (schema.endianness() != Endianness.Little) {
       throw Messages.malformed("only little-endian data is read");
     }
     try {
-      this.rows = new Binder(dictionaries).struct(row, schema.fieldsLength(), schema::fields);
+      JsonBinder asJson = new JsonBinder(dictionaries);
+      rows =
+          new Binder(dictionaries, asJson, rules, () -> unknownFields)
+              .struct(row, schema.fieldsLength(), schema::fields);
+      rowsAsJson =
+          rules.rescuesRows() ? asJson.struct(schema.fieldsLength(), schema::fields) : null;
     } catch (BadValue bad) {
-      throw bad.in("Arrow schema");
+      String refusal = bad.in("Arrow schema").getMessage();
+      throw new FirthException(
+          ErrorCode.INVALID, rules.rescuesRows() ? refusal : refusal + ". " + bad.advice());
     }
   }
 
@@ -66,19 +88,58 @@ public final class BatchReader {
     return dictionaries.stream().mapToLong(Dictionary::heldBytes).sum();
   }
 
-  /** Appends a record batch's rows, and returns how many there now are. */
-  public int read(ByteBuffer header, ByteBuffer body, Budget budget, int rowsBefore, Bytes out) {
+  /** Gives each of a record batch's rows, to be encoded into {@code out}. */
+  public void read(
+      ByteBuffer header,
+      ByteBuffer body,
+      Budget budget,
+      Bytes out,
+      @Nullable UnknownFields unknown,
+      Consumer<SentRow<RuntimeException>> each) {
     RecordBatch batch =
         Messages.header(Messages.parse(header), MessageHeader.RecordBatch, new RecordBatch());
-    Array array = new Batch(batch, body, budget).read(rows.children());
-    for (int i = 0; i < array.length(); i++) {
-      try {
-        rows.copier().copy(array, i, out);
-      } catch (BadValue bad) {
-        throw bad.inRow(rowsBefore + i + 1L);
+    Row row = new Row(new Batch(batch, body, budget).read(rows.children), out);
+    unknownFields = unknown;
+    try {
+      for (; row.index < row.batch.length(); row.index++) {
+        each.accept(row);
       }
+    } finally {
+      unknownFields = null;
     }
-    return rowsBefore + array.length();
+  }
+
+  private final class Row implements SentRow<RuntimeException> {
+    final Array batch;
+    final Bytes out;
+    int index;
+
+    Row(Array batch, Bytes out) {
+      this.batch = batch;
+      this.out = out;
+    }
+
+    @Override
+    public void encode() {
+      rows.copy(batch, index, out);
+    }
+
+    @Override
+    public void salvage(Cells cells) {
+      rows.salvage(batch, index, out, cells);
+    }
+
+    /** A row of Arrow has no bytes of its own, so it is kept as JSON. */
+    @Override
+    public byte[] original() {
+      Bytes json = new Bytes(256, Limits.WRITE_BYTES);
+      try {
+        requireNonNull(rowsAsJson).print(batch, index, json);
+      } catch (BadValue bad) {
+        throw Messages.malformed(bad.column() + ": " + bad.getMessage());
+      }
+      return json.toArray();
+    }
   }
 
   private static void update(

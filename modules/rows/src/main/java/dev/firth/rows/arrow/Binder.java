@@ -1,5 +1,7 @@
 package dev.firth.rows.arrow;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.rows.arrow.Vector.Copier;
 import dev.firth.rows.arrow.Vector.Layout;
 import dev.firth.rows.format.BadValue;
@@ -7,14 +9,18 @@ import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.format.SentRow;
+import dev.firth.rows.format.UnknownFields;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
-import org.apache.arrow.flatbuf.DictionaryEncoding;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.FixedSizeList;
-import org.apache.arrow.flatbuf.Int;
 import org.apache.arrow.flatbuf.Type;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Matches Arrow fields to columns by name, and binds the nested ones. The table's schema leads the
@@ -22,63 +28,150 @@ import org.apache.arrow.flatbuf.Type;
  */
 final class Binder {
   /** Encodes the items of one list or map. */
-  private interface Items {
+  interface Items {
     void copy(Array items, int from, int count, Bytes out);
   }
 
-  private final List<Dictionary> dictionaries;
+  /** A struct's fields, bound. */
+  static final class Struct implements Copier {
+    final Vector[] children;
 
-  /** Adds the dictionaries that it meets to the list. */
-  Binder(List<Dictionary> dictionaries) {
-    this.dictionaries = dictionaries;
+    /** For each of the table's fields, the child that fills it, or -1. */
+    private final int[] sources;
+
+    /** The children that fill none. */
+    private final int[] unknown;
+
+    private Struct(Vector[] children, int[] sources, int[] unknown) {
+      this.children = children;
+      this.sources = sources;
+      this.unknown = unknown;
+    }
+
+    @Override
+    public void copy(Array struct, int index, Bytes out) {
+      int bitmap = out.putZeros(RowBytes.bitmapBytes(sources.length));
+      for (int child : unknown) {
+        copyChild(child, struct, index, out);
+      }
+      for (int i = 0; i < sources.length; i++) {
+        if (sources[i] >= 0 && copyChild(sources[i], struct, index, out)) {
+          out.setBit(bitmap, i);
+        }
+      }
+    }
+
+    void salvage(Array struct, int index, Bytes out, SentRow.Cells cells) {
+      for (int i = 0; i < sources.length; i++) {
+        int child = sources[i];
+        if (child >= 0) {
+          cells.offer(i, () -> copyChild(child, struct, index, out));
+        }
+      }
+    }
+
+    /** Returns false for a null. */
+    private boolean copyChild(int child, Array struct, int index, Bytes out) {
+      Array array = struct.children()[child];
+      boolean present = children[child].isPresent(array, Objects.checkIndex(index, array.length()));
+      if (present) {
+        children[child].copier().copy(array, index, out);
+      }
+      return present;
+    }
   }
 
-  Vector struct(Field struct, int count, IntFunction<org.apache.arrow.flatbuf.Field> fields) {
-    Vector[] children = new Vector[Math.clamp(count, 0, struct.children.length)];
+  private final List<Dictionary> dictionaries;
+  private final JsonBinder asJson;
+  private final BatchReader.Rules rules;
+  private final Supplier<@Nullable UnknownFields> unknownFields;
+
+  /**
+   * Binds for one stream.
+   *
+   * @param dictionaries gets the dictionaries that it meets
+   * @param unknownFields those of the write that is being read
+   */
+  Binder(
+      List<Dictionary> dictionaries,
+      JsonBinder asJson,
+      BatchReader.Rules rules,
+      Supplier<@Nullable UnknownFields> unknownFields) {
+    this.dictionaries = dictionaries;
+    this.asJson = asJson;
+    this.rules = rules;
+    this.unknownFields = unknownFields;
+  }
+
+  Struct struct(Field struct, int count, IntFunction<org.apache.arrow.flatbuf.Field> fields) {
+    List<Vector> children = new ArrayList<>();
+    IntStream.Builder unknown = IntStream.builder();
     int[] sources = new int[struct.children.length];
     Arrays.fill(sources, -1);
     for (int i = 0; i < count; i++) {
       ArrowField field = new ArrowField(fields.apply(i));
       int index = struct.indexOf(field.name());
       if (index < 0) {
-        throw BadValue.unknownColumn(struct, field.name());
+        unknown.add(i);
+        children.add(unknown(struct, field));
       } else if (sources[index] >= 0) {
         throw new BadValue(struct.children[index], "it is given twice");
+      } else {
+        sources[index] = i;
+        children.add(known(struct.children[index], field));
       }
-      sources[index] = i;
-      children[i] = bind(struct.children[index], field);
     }
-    Copier copier = (array, index, out) -> copyStruct(children, sources, array, index, out);
-    return new Vector(Layout.NO_BUFFER, children, copier, null);
+    return new Struct(children.toArray(Vector[]::new), sources, unknown.build().toArray());
   }
 
-  private static void copyStruct(
-      Vector[] children, int[] sources, Array struct, int index, Bytes out) {
-    int bitmap = out.putZeros(RowBytes.bitmapBytes(sources.length));
-    for (int i = 0; i < sources.length; i++) {
-      if (sources[i] >= 0) {
-        Vector child = children[sources[i]];
-        Array array = struct.children()[sources[i]];
-        if (child.isPresent(array, Objects.checkIndex(index, array.length()))) {
-          out.setBit(bitmap, i);
-          child.copier().copy(array, index, out);
-        }
-      }
+  private Vector known(Field column, ArrowField field) {
+    try {
+      return bind(column, field);
+    } catch (BadValue bad) {
+      return misfit(field, bad);
     }
+  }
+
+  private Vector unknown(Field struct, ArrowField field) {
+    String name = field.name();
+    if (!rules.takesUnknownFields()) {
+      return misfit(field, BadValue.unknownColumn(struct, name));
+    }
+    JsonBinder.Bound bound = asJson.bind(field);
+    return bound
+        .vector()
+        .with(
+            (array, i, _) ->
+                requireNonNull(unknownFields.get()).found(struct, name, bound.valueAt(array, i)));
+  }
+
+  /**
+   * Where bad rows are kept, a field that fits no column spoils only the rows that have a value.
+   */
+  private Vector misfit(ArrowField field, BadValue why) {
+    if (!rules.rescuesRows()) {
+      throw why;
+    }
+    return asJson
+        .bind(field)
+        .vector()
+        .with(
+            (_, _, _) -> {
+              throw why;
+            });
   }
 
   private Vector bind(Field column, ArrowField field) {
-    Vector values = values(column, field);
-    DictionaryEncoding encoding = field.table().dictionary();
-    if (encoding == null) {
-      return values;
-    }
-    Int index = encoding.indexType();
-    int bytes = index == null ? Integer.BYTES : Scalars.integerBytes(index.bitWidth());
-    Dictionary dictionary =
-        new Dictionary(encoding.id(), column, values, bytes, index == null || index.isSigned());
-    dictionaries.add(dictionary);
-    return new Vector(Layout.ONE_BUFFER, new Vector[0], dictionary::copy, dictionary::isPresent);
+    // A dictionary's values are encoded before any row, so they have no row to keep fields in.
+    Binder binder =
+        field.table().dictionary() == null
+            ? this
+            : new Binder(
+                dictionaries,
+                asJson,
+                new BatchReader.Rules(rules.times(), false, rules.rescuesRows()),
+                () -> null);
+    return Dictionary.bind(field, column.path, binder.values(column, field), dictionaries);
   }
 
   private Vector values(Field column, ArrowField field) {
@@ -89,7 +182,8 @@ final class Binder {
         if (column.kind != Kind.STRUCT) {
           throw field.cannotFill(column);
         }
-        yield struct(column, field.table().childrenLength(), field.table()::children);
+        Struct struct = struct(column, field.table().childrenLength(), field.table()::children);
+        yield new Vector(Layout.NO_BUFFER, struct.children, struct, null);
       }
       case Type.List,
           Type.LargeList,
@@ -98,7 +192,7 @@ final class Binder {
           Type.FixedSizeList,
           Type.Map ->
           collection(column, field);
-      default -> Scalars.bind(column, field);
+      default -> Scalars.bind(column, field, rules.times());
     };
   }
 
@@ -118,7 +212,10 @@ final class Binder {
       return ranges(
           field,
           elements,
-          (items, from, count, out) -> copyItems(element, elements, items, from, count, out));
+          (items, from, count, out) -> {
+            out.putVarint(count);
+            copyItems(column, element, elements, items, from, count, out);
+          });
     }
     // Polars has no map type, and sends a list of key and value structs, as a map is underneath.
     if (column.kind != Kind.MAP
@@ -139,7 +236,7 @@ final class Binder {
         (items, from, count, out) -> copyEntries(column, sides, items, from, count, out));
   }
 
-  private static Vector ranges(ArrowField field, Vector child, Items items) {
+  static Vector ranges(ArrowField field, Vector child, Items items) {
     boolean large = field.type() == Type.LargeList || field.type() == Type.LargeListView;
     return switch (field.type()) {
       case Type.FixedSizeList -> {
@@ -170,12 +267,12 @@ final class Binder {
   private static void copyRange(Items items, Array parent, int from, int count, Bytes out) {
     Array child = parent.children()[0];
     Objects.checkFromIndexSize(from, count, child.length());
-    out.putVarint(count);
     items.copy(child, from, count, out);
   }
 
-  private static void copyEntries(
+  private void copyEntries(
       Field map, Vector[] sides, Array entries, int from, int count, Bytes out) {
+    out.putVarint(count);
     for (int i = from; i < from + count; i++) {
       if (!entries.isValid(i)) {
         throw new BadValue(map, "an entry is null");
@@ -184,19 +281,24 @@ final class Binder {
     for (int side = 0; side < sides.length; side++) {
       Array array = entries.children()[side];
       Objects.checkFromIndexSize(from, count, array.length());
-      copyItems(map.children[side], sides[side], array, from, count, out);
+      copyItems(map, map.children[side], sides[side], array, from, count, out);
     }
   }
 
-  private static void copyItems(
-      Field item, Vector vector, Array array, int from, int count, Bytes out) {
+  private void copyItems(
+      Field collection, Field item, Vector vector, Array array, int from, int count, Bytes out) {
+    UnknownFields unknown = unknownFields.get();
     int bitmap = out.putZeros(item.required ? 0 : RowBytes.bitmapBytes(count));
     for (int i = 0; i < count; i++) {
       if (vector.isPresent(array, from + i)) {
         if (!item.required) {
           out.setBit(bitmap, i);
         }
+        int mark = unknown == null ? 0 : unknown.mark();
         vector.copier().copy(array, from + i, out);
+        if (unknown != null && unknown.mark() > mark) {
+          unknown.wereIn(mark, collection, Integer.toString(i));
+        }
       } else if (item.required) {
         throw new BadValue(item, "a value is required");
       }

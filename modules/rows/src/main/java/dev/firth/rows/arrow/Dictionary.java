@@ -2,17 +2,23 @@ package dev.firth.rows.arrow;
 
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
-import dev.firth.rows.format.Field;
 import dev.firth.wire.Limits;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.arrow.flatbuf.DictionaryEncoding;
+import org.apache.arrow.flatbuf.Int;
 
 /** A dictionary-encoded field's values, kept encoded, since they outlive their message. */
 final class Dictionary {
+  private static final int MOST_REASONS = 1000;
+  private static final int REASON_BYTES = 400;
+
   final long id;
   final Vector values;
 
-  private final Field column;
+  private final String column;
   private final int indexBytes;
   private final boolean signedIndexes;
   private Bytes encoded = new Bytes(0, Limits.WRITE_BYTES);
@@ -23,10 +29,10 @@ final class Dictionary {
   /** The entries that do not fit the column. Only a row that uses one is refused. */
   private final BitSet misfits = new BitSet();
 
-  private @Nullable BadValue firstMisfit;
+  private final Map<Integer, BadValue> reasons = new HashMap<>();
   private boolean lost;
 
-  Dictionary(long id, Field column, Vector values, int indexBytes, boolean signedIndexes) {
+  Dictionary(long id, String column, Vector values, int indexBytes, boolean signedIndexes) {
     this.id = id;
     this.column = column;
     this.values = values;
@@ -34,14 +40,29 @@ final class Dictionary {
     this.signedIndexes = signedIndexes;
   }
 
+  /** The field's values as they are or, if it has a dictionary, through one that joins the list. */
+  static Vector bind(ArrowField field, String column, Vector values, List<Dictionary> all) {
+    DictionaryEncoding encoding = field.table().dictionary();
+    if (encoding == null) {
+      return values;
+    }
+    Int index = encoding.indexType();
+    int bytes = index == null ? Integer.BYTES : Scalars.integerBytes(index.bitWidth());
+    Dictionary dictionary =
+        new Dictionary(encoding.id(), column, values, bytes, index == null || index.isSigned());
+    all.add(dictionary);
+    return new Vector(
+        Vector.Layout.ONE_BUFFER, new Vector[0], dictionary::copy, dictionary::isPresent);
+  }
+
   int heldBytes() {
-    return encoded.size() + ends.size();
+    return encoded.size() + ends.size() + REASON_BYTES * reasons.size();
   }
 
   void clear() {
     lost = false;
     misfits.clear();
-    firstMisfit = null;
+    reasons.clear();
     encoded = new Bytes(0, Limits.WRITE_BYTES);
     ends = new Bytes(0, Limits.WRITE_BYTES);
   }
@@ -64,7 +85,9 @@ final class Dictionary {
         } catch (BadValue misfit) {
           encoded.truncate(start);
           misfits.set(ends.size() / Integer.BYTES);
-          firstMisfit = firstMisfit == null ? misfit : firstMisfit;
+          if (reasons.size() < MOST_REASONS) {
+            reasons.put(ends.size() / Integer.BYTES, misfit);
+          }
         }
       }
       ends.putInt(encoded.size());
@@ -91,9 +114,8 @@ final class Dictionary {
       throw new BadValue(column, "its dictionary has no entry " + entry);
     }
     if (misfits.get((int) entry)) {
-      throw firstMisfit != null && entry == misfits.nextSetBit(0)
-          ? firstMisfit
-          : new BadValue(column, "entry " + entry + " of its dictionary does not fit the column");
+      throw reasons.getOrDefault(
+          (int) entry, new BadValue(column, "its entry in the dictionary does not fit the column"));
     }
     return (int) entry;
   }

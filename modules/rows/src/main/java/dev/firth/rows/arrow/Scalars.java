@@ -10,6 +10,7 @@ import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.format.TimeRules;
 import dev.firth.rows.format.Values;
 import dev.firth.rows.text.TextValues;
 import java.math.BigDecimal;
@@ -34,24 +35,24 @@ import org.apache.iceberg.types.Type.TypeID;
 /** Binds Arrow's primitive types. A value converts to its column's type only if nothing is lost. */
 final class Scalars {
   /** By Arrow's number for each. */
-  private static final List<TimeUnit> UNITS =
+  static final List<TimeUnit> UNITS =
       List.of(TimeUnit.SECONDS, TimeUnit.MILLISECONDS, TimeUnit.MICROSECONDS, TimeUnit.NANOSECONDS);
 
   private static final double EXACT_DOUBLES = 0x1p53;
   private static final int INLINE_VIEW_BYTES = 12;
 
-  private interface BytesCopier {
+  interface BytesCopier {
     void copy(ByteBuffer source, int from, int length, Bytes out);
   }
 
   private Scalars() {}
 
-  static Vector bind(Field column, ArrowField field) {
+  static Vector bind(Field column, ArrowField field, TimeRules rules) {
     return switch (field.type()) {
       case Type.Utf8, Type.Binary -> offsets(bytes(column, field), false);
       case Type.LargeUtf8, Type.LargeBinary -> offsets(bytes(column, field), true);
       case Type.Utf8View, Type.BinaryView -> views(bytes(column, field));
-      default -> Vector.of(Layout.ONE_BUFFER, fixedWidth(column, field));
+      default -> Vector.of(Layout.ONE_BUFFER, fixedWidth(column, field, rules));
     };
   }
 
@@ -62,7 +63,11 @@ final class Scalars {
     return bits / 8;
   }
 
-  private static Copier fixedWidth(Field column, ArrowField field) {
+  private static Copier fixedWidth(Field column, ArrowField field, TimeRules rules) {
+    if (column.typeId == TypeID.TIMESTAMP
+        && (field.type() == Type.Int || field.type() == Type.FloatingPoint)) {
+      return epochTimes(column, field, rules);
+    }
     return switch (field.type()) {
       case Type.Bool -> {
         require(column.kind == Kind.BOOLEAN, column, field);
@@ -73,13 +78,13 @@ final class Scalars {
       case Type.Decimal -> decimals(column, field);
       case Type.Date -> {
         boolean days = field.details(new Date()).unit() == DateUnit.DAY;
-        yield times(column, field, days ? DAYS : TimeUnit.MILLISECONDS, days ? 4 : 8);
+        yield times(column, field, days ? DAYS : TimeUnit.MILLISECONDS, days ? 4 : 8, rules);
       }
       case Type.Timestamp ->
-          times(column, field, UNITS.get(field.details(new Timestamp()).unit()), 8);
+          times(column, field, UNITS.get(field.details(new Timestamp()).unit()), 8, rules);
       case Type.Time -> {
         Time time = field.details(new Time());
-        yield times(column, field, UNITS.get(time.unit()), integerBytes(time.bitWidth()));
+        yield times(column, field, UNITS.get(time.unit()), integerBytes(time.bitWidth()), rules);
       }
       case Type.FixedSizeBinary -> {
         int width = field.details(new FixedSizeBinary()).byteWidth();
@@ -127,16 +132,44 @@ final class Scalars {
     int bits = type.bitWidth();
     int scale = type.scale();
     require(isExact(column) && List.of(32, 64, 128, 256).contains(bits), column, field);
+    return (array, i, out) -> Values.putExact(column, decimal(array, i, bits, scale), out);
+  }
+
+  static BigDecimal decimal(Array array, int index, int bits, int scale) {
+    byte[] bigEndian = new byte[bits / 8];
+    for (int at = 0; at < bigEndian.length; at++) {
+      bigEndian[bigEndian.length - 1 - at] = array.buffers()[0].get(index * bigEndian.length + at);
+    }
+    return new BigDecimal(new BigInteger(bigEndian), scale);
+  }
+
+  private static Copier epochTimes(Field column, ArrowField field, TimeRules rules) {
+    if (rules.epochUnit() == null) {
+      throw field.cannotFill(column).advising(TimeRules.UNIT_ADVICE);
+    } else if (field.type() == Type.FloatingPoint) {
+      require(field.details(new FloatingPoint()).precision() == Precision.DOUBLE, column, field);
+      return (array, i, out) -> {
+        double count = array.buffers()[0].getDouble(8 * i);
+        if (!Double.isFinite(count)) {
+          throw BadValue.doesNotFit(column, count);
+        }
+        out.putLong(rules.micros(column, BigDecimal.valueOf(count)));
+      };
+    }
+    Int type = field.details(new Int());
+    int bytes = integerBytes(type.bitWidth());
+    boolean signed = type.isSigned();
     return (array, i, out) -> {
-      byte[] bigEndian = new byte[bits / 8];
-      for (int at = 0; at < bigEndian.length; at++) {
-        bigEndian[bigEndian.length - 1 - at] = array.buffers()[0].get(i * bigEndian.length + at);
+      long count = array.integer(0, i, bytes, signed);
+      if (count < 0 && !signed) {
+        throw BadValue.doesNotFit(column, Long.toUnsignedString(count));
       }
-      Values.putExact(column, new BigDecimal(new BigInteger(bigEndian), scale), out);
+      out.putLong(rules.micros(column, count));
     };
   }
 
-  private static Copier times(Field column, ArrowField field, TimeUnit from, int bytes) {
+  private static Copier times(
+      Field column, ArrowField field, TimeUnit from, int bytes, TimeRules rules) {
     TypeID type = column.type.typeId();
     boolean ofDay = field.type() == Type.Time;
     require(
@@ -144,11 +177,17 @@ final class Scalars {
         column,
         field);
     TimeUnit to = type == TypeID.DATE ? DAYS : TimeUnit.MICROSECONDS;
+    boolean nanos = from == TimeUnit.NANOSECONDS && to == TimeUnit.MICROSECONDS;
+    if (nanos && rules.truncates()) {
+      return (array, i, out) -> out.putLong(Math.floorDiv(array.integer(0, i, bytes, true), 1000));
+    }
     return (array, i, out) -> {
       long value = array.integer(0, i, bytes, true);
       long converted = to.convert(value, from);
       if (from.convert(converted, to) != value || (converted != value && isSaturated(converted))) {
-        throw BadValue.doesNotFit(column, value + " " + from.name().toLowerCase(Locale.ROOT));
+        BadValue bad =
+            BadValue.doesNotFit(column, value + " " + from.name().toLowerCase(Locale.ROOT));
+        throw nanos ? bad.advising(TimeRules.NANOS_ADVICE) : bad;
       }
       Values.putInteger(column, converted, out);
     };
@@ -198,7 +237,7 @@ final class Scalars {
     };
   }
 
-  private static Vector offsets(BytesCopier bytes, boolean large) {
+  static Vector offsets(BytesCopier bytes, boolean large) {
     return Vector.of(
         Layout.TWO_BUFFERS,
         (array, i, out) -> {
@@ -207,7 +246,7 @@ final class Scalars {
         });
   }
 
-  private static Vector views(BytesCopier bytes) {
+  static Vector views(BytesCopier bytes) {
     return Vector.of(
         Layout.VIEWS,
         (array, i, out) -> {

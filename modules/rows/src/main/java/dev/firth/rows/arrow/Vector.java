@@ -48,6 +48,11 @@ record Vector(Layout layout, Vector[] children, Copier copier, @Nullable Presenc
     return new Vector(layout, new Vector[] {child}, copier, null);
   }
 
+  /** The same arrays, whose values go elsewhere. */
+  Vector with(Copier other) {
+    return new Vector(layout, children, other, encoded);
+  }
+
   boolean isPresent(Array array, int index) {
     return layout != Layout.NULLS
         && array.isValid(index)

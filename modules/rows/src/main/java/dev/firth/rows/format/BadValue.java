@@ -9,19 +9,47 @@ public final class BadValue extends RuntimeException {
   private static final int QUOTED_CHARS = 80;
 
   private final String column;
+  private final String advice;
 
   public BadValue(Field field, String problem) {
     this(field.path, problem);
   }
 
   public BadValue(String column, String problem) {
+    this(column, problem, "A table with firth.bad-rows=rescue keeps such rows, and takes the rest");
+  }
+
+  private BadValue(String column, String problem, String advice) {
     super(problem, null, false, false);
     this.column = column;
+    this.advice = advice;
+  }
+
+  /** The same, with a sentence for a write's sender on what would make the table take the value. */
+  public BadValue advising(String sentence) {
+    return new BadValue(column, getMessage(), sentence);
+  }
+
+  public String advice() {
+    return advice;
+  }
+
+  /** Empty if the row as a whole is bad. */
+  public String column() {
+    return column;
+  }
+
+  @Override
+  public String getMessage() {
+    return String.valueOf(super.getMessage());
   }
 
   /** For a name that the struct has no field of. */
   public static BadValue unknownColumn(Field struct, String name) {
-    return new BadValue(struct.pathOf(shorten(name)), "the table has no such column to write to");
+    return new BadValue(
+        struct.pathOf(shorten(name)),
+        "the table has no such column to write to",
+        "A table with firth.unknown-fields=add or rescue takes such fields");
   }
 
   public static BadValue doesNotFit(Field field, Object value) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.Optional;
 
@@ -22,7 +21,8 @@ public final class FloatTies {
   }
 
   /**
-   * Valid JSON with each tie spelled in full, to round as its double does. Empty if it has none.
+   * JSON with each tie spelled in full, to round as its double does. Empty if it has none, or is
+   * malformed.
    */
   public static Optional<byte[]> spelledInFull(byte[] json) {
     String text = new String(json, UTF_8).replaceFirst("^\uFEFF", "");
@@ -36,8 +36,8 @@ public final class FloatTies {
           copied = start + in.getTextLength();
         }
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException _) {
+      return Optional.empty();
     }
     return copied == 0
         ? Optional.empty()

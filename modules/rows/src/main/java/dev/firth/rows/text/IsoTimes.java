@@ -45,21 +45,29 @@ public final class IsoTimes {
   }
 
   static long microOfDay(char[] text, int from, int to) {
-    return time(text, from, to, false);
+    return microOfDay(text, from, to, false);
+  }
+
+  static long microOfDay(char[] text, int from, int to, boolean truncates) {
+    return time(text, from, to, false, truncates);
   }
 
   /** Text without an offset is in UTC, and a date alone is its midnight. */
   static long epochMicros(char[] text, int from, int to) {
+    return epochMicros(text, from, to, false);
+  }
+
+  static long epochMicros(char[] text, int from, int to, boolean truncates) {
     int at = Math.min(to, from + DATE_CHARS);
     long midnight = epochDay(text, from, at) * DAY_MICROS;
     if (at == to) {
       return midnight;
     }
     require(text[at] == 'T' || text[at] == ' ' || text[at] == 't');
-    return midnight + time(text, at + 1, to, true);
+    return midnight + time(text, at + 1, to, true, truncates);
   }
 
-  private static long time(char[] text, int from, int to, boolean zoned) {
+  private static long time(char[] text, int from, int to, boolean zoned, boolean truncates) {
     require(to - from >= MINUTE_CHARS && text[from + 2] == ':');
     boolean hasSeconds = to - from >= SECOND_CHARS && text[from + MINUTE_CHARS] == ':';
     int second = hasSeconds ? pair(text, from + 6) : 0;
@@ -73,7 +81,7 @@ public final class IsoTimes {
       }
       require(at > first);
       micros += fraction;
-      at = afterZeros(text, at, to);
+      at = afterFinerDigits(text, at, to, truncates);
     }
     require(zoned || at == to);
     return at == to ? micros : micros - offsetSeconds(text, at, to) * SECOND_MICROS;
@@ -85,10 +93,10 @@ public final class IsoTimes {
         : LocalTime.of(hour, minute, second).toSecondOfDay();
   }
 
-  private static int afterZeros(char[] text, int from, int to) {
+  private static int afterFinerDigits(char[] text, int from, int to, boolean truncates) {
     int at = from;
     for (; at < to && isDigit(text[at]); at++) {
-      if (text[at] != '0') {
+      if (!truncates && text[at] != '0') {
         throw new DateTimeException("it is finer than a microsecond");
       }
     }

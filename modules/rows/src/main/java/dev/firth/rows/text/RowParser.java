@@ -5,19 +5,26 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.MapKeys;
 import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.format.TimeRules;
+import dev.firth.rows.format.UnknownFields;
 import dev.firth.rows.format.Values;
 import dev.firth.wire.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.time.DateTimeException;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.regex.Pattern;
+import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +36,7 @@ public final class RowParser {
   public static final JsonFactory JSON =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
           .streamReadConstraints(
               StreamReadConstraints.builder().maxStringLength(Limits.WRITE_BYTES).build())
           .build();
@@ -38,19 +46,50 @@ public final class RowParser {
 
   private static final long MOST_MICROS = 100_000_000_000_000_000L;
 
+  /** Only as a number would be printed: text such as 007 is not taken for one. */
+  private static final Pattern INTEGER = Pattern.compile("0|-?[1-9][0-9]*");
+
+  /** Shorter text may be a year, or a date such as 20270108. */
+  private static final Pattern EPOCH = Pattern.compile("-?[0-9]{9,20}(\\.[0-9]{1,20})?");
+
   /** Sees each string and number before it is encoded, and may throw {@link BadValue}. */
   public interface Screen {
     void check(Field field, JsonParser atValue) throws IOException;
+  }
+
+  /** Reads past the value of a field that the struct lacks. The parser is at its name. */
+  interface UnknownHandler {
+    void take(Field struct, JsonParser json) throws IOException;
   }
 
   private final Field row;
   private final Bytes out;
   private final IdentityHashMap<Field, StructBuilder> builders = new IdentityHashMap<>(2);
   private @Nullable Screen screen;
+  private TimeRules times = TimeRules.STRICT;
+  private boolean takesQuotedIntegers;
+  private @Nullable UnknownFields unknown;
+  private @Nullable UnknownHandler unknownHandler;
 
   public RowParser(Field row, Bytes out) {
     this.row = row;
     this.out = out;
+  }
+
+  /**
+   * A parser of writes. Unlike an import's, their columns' types were not guessed from the text.
+   */
+  RowParser(
+      Field row,
+      Bytes out,
+      TimeRules times,
+      @Nullable UnknownFields unknown,
+      UnknownHandler handler) {
+    this(row, out);
+    this.times = times;
+    this.unknown = unknown;
+    unknownHandler = unknown == null ? null : handler;
+    takesQuotedIntegers = true;
   }
 
   public void screenWith(Screen screen) {
@@ -99,7 +138,7 @@ public final class RowParser {
     }
   }
 
-  private void value(Field field, JsonParser json) throws IOException {
+  void value(Field field, JsonParser json) throws IOException {
     JsonToken token = json.currentToken();
     if (screen != null && token != null && (token == JsonToken.VALUE_STRING || token.isNumeric())) {
       screen.check(field, json);
@@ -115,7 +154,7 @@ public final class RowParser {
     } else if (token == JsonToken.START_OBJECT && field.kind == Kind.MAP) {
       map(field, json);
     } else if (token == JsonToken.START_ARRAY && field.kind == Kind.LIST) {
-      list(field.children[0], json);
+      list(field, json);
     } else {
       throw wrongType(field, json);
     }
@@ -124,21 +163,66 @@ public final class RowParser {
   private void string(Field field, JsonParser json) throws IOException {
     if (field.kind == Kind.STRING && json instanceof Utf8JsonParser utf8 && utf8.copyString(out)) {
       return;
+    } else if (times.truncates() && truncatedTime(field, json)) {
+      return;
     } else if ((field.kind == Kind.STRING || field.type instanceof Types.TimestampType)
         && plain(field, json)) {
       return;
     }
     String text = json.getText();
+    if (field.typeId == TypeID.TIMESTAMP && takesQuotedIntegers && EPOCH.matcher(text).matches()) {
+      out.putLong(epochMicros(field, text));
+      return;
+    }
     boolean hasTextForm =
         switch (field.typeId) {
-          case BOOLEAN, INTEGER, LONG, STRUCT, LIST, MAP -> false;
+          case BOOLEAN, STRUCT, LIST, MAP -> false;
+          case INTEGER, LONG -> takesQuotedIntegers && INTEGER.matcher(text).matches();
           case FLOAT, DOUBLE -> TextValues.isNotFinite(text);
           default -> true;
         };
     if (!hasTextForm) {
       throw wrongType(field, json);
     }
-    TextValues.write(field, text, out);
+    try {
+      TextValues.write(field, text, out);
+    } catch (BadValue bad) {
+      int size = out.size();
+      boolean tooFine = truncatedTime(field, json);
+      out.truncate(size);
+      throw tooFine ? bad.advising(TimeRules.NANOS_ADVICE) : bad;
+    }
+  }
+
+  /** Writes the string, cut to microseconds, if it is a time that fits the field. */
+  private boolean truncatedTime(Field field, JsonParser json) throws IOException {
+    if (field.typeId != TypeID.TIMESTAMP && field.typeId != TypeID.TIME) {
+      return false;
+    }
+    char[] text = json.getTextCharacters();
+    int from = json.getTextOffset();
+    int to = from + json.getTextLength();
+    try {
+      out.putLong(
+          field.typeId == TypeID.TIME
+              ? IsoTimes.microOfDay(text, from, to, true)
+              : IsoTimes.epochMicros(text, from, to, true));
+      return true;
+    } catch (DateTimeException _) {
+      return false;
+    }
+  }
+
+  private long epochMicros(Field field, String number) {
+    if (times.epochUnit() == null) {
+      String problem = " is not plainly microseconds since 1970; send ISO 8601 text";
+      throw new BadValue(field, BadValue.shorten(number) + problem).advising(TimeRules.UNIT_ADVICE);
+    }
+    try {
+      return times.micros(field, new BigDecimal(number));
+    } catch (NumberFormatException _) {
+      throw BadValue.doesNotFit(field, number);
+    }
   }
 
   private void number(Field field, JsonParser json) throws IOException {
@@ -148,7 +232,7 @@ public final class RowParser {
     switch (field.typeId) {
       case FLOAT, DOUBLE -> {
         if (!plain(field, json)) {
-          TextValues.finite(field, json.getText(), out);
+          TextValues.write(field, json.getText(), out);
         }
       }
       case INTEGER, LONG, DECIMAL -> {
@@ -159,12 +243,14 @@ public final class RowParser {
         }
       }
       case TIMESTAMP -> {
-        long micros = isLong ? json.getLongValue() : 0;
-        if (micros < LEAST_MICROS || micros >= MOST_MICROS) {
-          String problem = " is not plainly microseconds since 1970; send ISO 8601 text";
-          throw new BadValue(field, BadValue.shorten(json.getText()) + problem);
+        long count = isLong ? json.getLongValue() : 0;
+        if (isLong && times.epochUnit() != null) {
+          out.putLong(times.micros(field, count));
+        } else if (count >= LEAST_MICROS && count < MOST_MICROS) {
+          out.putLong(count);
+        } else {
+          out.putLong(epochMicros(field, json.getText()));
         }
-        out.putLong(micros);
       }
       default -> throw wrongType(field, json);
     }
@@ -186,12 +272,16 @@ public final class RowParser {
     builder.end();
   }
 
-  private void list(Field element, JsonParser json) throws IOException {
+  private void list(Field list, JsonParser json) throws IOException {
     int start = out.size();
     Bytes bitmap = new Bytes(8);
     int count = 0;
     while (json.nextToken() != JsonToken.END_ARRAY) {
-      item(element, json, bitmap, count++);
+      int mark = unknown == null ? 0 : unknown.mark();
+      item(list.children[0], json, bitmap, count++);
+      if (unknown != null && unknown.mark() > mark) {
+        unknown.wereIn(mark, list, Integer.toString(count - 1));
+      }
     }
     insertHeader(start, count, new Bytes(0), bitmap);
   }
@@ -207,7 +297,11 @@ public final class RowParser {
       keys.put(out.array(), keyAt, out.size() - keyAt);
       out.truncate(keyAt);
       json.nextToken();
+      int mark = unknown == null ? 0 : unknown.mark();
       item(map.children[1], json, bitmap, count++);
+      if (unknown != null) {
+        unknown.wereIn(mark, map, name);
+      }
     }
     MapKeys.requireDistinct(map, RowBytes.littleEndian(ByteBuffer.wrap(keys.array())), 0, count);
     insertHeader(start, count, keys, bitmap);
@@ -234,7 +328,8 @@ public final class RowParser {
   }
 
   private StructBuilder begin(Field struct) {
-    StructBuilder builder = builders.computeIfAbsent(struct, type -> new StructBuilder(type, out));
+    StructBuilder builder =
+        builders.computeIfAbsent(struct, type -> new StructBuilder(type, out, unknownHandler));
     builder.begin();
     return builder;
   }

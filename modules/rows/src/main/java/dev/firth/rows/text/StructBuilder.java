@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class StructBuilder {
   private final Field struct;
   private final Bytes out;
+  private final RowParser.@Nullable UnknownHandler unknown;
 
   /** Each is made once its field has come where expected, which most of a wide table's never do. */
   private final @Nullable SerializedString[] names;
@@ -30,7 +31,8 @@ final class StructBuilder {
   private int lastNamed;
   private boolean inOrder;
 
-  StructBuilder(Field struct, Bytes out) {
+  StructBuilder(Field struct, Bytes out, RowParser.@Nullable UnknownHandler unknown) {
+    this.unknown = unknown;
     this.struct = struct;
     this.out = out;
     this.names = new SerializedString[struct.children.length];
@@ -62,8 +64,8 @@ final class StructBuilder {
     int expected = Math.min(lastNamed + 1, names.length - 1);
     SerializedString name = names[expected];
     if (name == null) {
-      String found = json.nextFieldName();
-      Field field = found == null ? null : field(found);
+      json.nextToken();
+      Field field = firstKnown(json);
       if (field != null && lastNamed == expected) {
         names[expected] = new SerializedString(field.name);
       }
@@ -71,7 +73,17 @@ final class StructBuilder {
     } else if (json.nextFieldName(name)) {
       return field(expected);
     }
-    return json.hasToken(JsonToken.FIELD_NAME) ? field(json.currentName()) : null;
+    return firstKnown(json);
+  }
+
+  private @Nullable Field firstKnown(JsonParser json) throws IOException {
+    for (; json.hasToken(JsonToken.FIELD_NAME); json.nextToken()) {
+      if (unknown == null || struct.indexOf(json.currentName()) >= 0) {
+        return field(json.currentName());
+      }
+      unknown.take(struct, json);
+    }
+    return null;
   }
 
   private Field field(int index) {

@@ -15,6 +15,8 @@ public interface Access {
   enum Scope {
     READ,
     WRITE,
+    /** Its writes may add columns to a table that allows that. */
+    EVOLVE,
     IMPORT,
     ADMIN
   }

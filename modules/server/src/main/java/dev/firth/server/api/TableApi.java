@@ -11,6 +11,7 @@ import dev.firth.cluster.Member;
 import dev.firth.node.Node;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
+import dev.firth.rows.WriteRules;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.Access.Scope;
@@ -27,6 +28,7 @@ import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +55,7 @@ final class TableApi {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RawValue> earlierSchemas,
       RawValue partitionSpec,
       boolean inferredColumns,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> rules,
       List<Address> nodes) {}
 
   private record Printed(RawValue schema, RawValue spec) {}
@@ -134,7 +137,15 @@ final class TableApi {
         earlier,
         text.spec(),
         table.inferredColumns(),
+        rulesOf(layout),
         someNodes());
+  }
+
+  /** A client leaves rows that do not fit to the node if the table has any rules, or once had. */
+  private static @Nullable Map<String, String> rulesOf(StreamLayout layout) {
+    Map<String, String> rules = new TreeMap<>(layout.rules().conversions());
+    rules.remove(WriteRules.PROTOBUF_DESCRIPTOR);
+    return layout.rules().everConverted() ? rules : null;
   }
 
   private static JsonNode withFormerNames(String schema, Map<Integer, Set<String>> formerNames) {

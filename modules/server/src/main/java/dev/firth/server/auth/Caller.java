@@ -2,8 +2,10 @@ package dev.firth.server.auth;
 
 import dev.firth.rows.RowSchema;
 import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.Access.Scope;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Home;
 import dev.firth.wire.TableName;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -110,7 +112,7 @@ public record Caller(
 
   /** Whether a write ID is one of the token's own, if it is bound to a key. */
   public boolean mayUse(String id) {
-    return key == null || key.equals(keyNamedBy(id));
+    return key == null || key.equals(Home.keyNamedBy(id));
   }
 
   /** Requires that encoded rows all have the token's key, if it is bound to one. */
@@ -157,8 +159,11 @@ public record Caller(
 
   /** Refuses a grant that would not limit its holder as it seems to. */
   void requireSound() {
-    if (key != null && !scopes.equals(Set.of(Scope.WRITE))) {
-      throw new IllegalArgumentException("A token with a key can have only the scope 'write'");
+    if (key != null
+        && !(scopes.contains(Scope.WRITE)
+            && Set.of(Scope.WRITE, Scope.EVOLVE).containsAll(scopes))) {
+      throw new IllegalArgumentException(
+          "A token with a key can have only the scope 'write', and with it 'evolve'");
     }
     if (key != null && (key.isEmpty() || key.contains("/"))) {
       throw new IllegalArgumentException("A token's key cannot be empty or hold a slash");
@@ -169,13 +174,6 @@ public record Caller(
             "Tables are named as *, namespace.* or namespace.table, not as '" + pattern + "'");
       }
     }
-  }
-
-  /** An ID names at most one key, so two keys never share an ID. */
-  private static @Nullable String keyNamedBy(String id) {
-    int end = id.lastIndexOf(':');
-    int slash = id.indexOf('/');
-    return end < 0 ? null : id.substring(0, slash >= 0 && slash < end ? slash : end);
   }
 
   private boolean covers(@Nullable TableName table) {

@@ -1,9 +1,12 @@
 package dev.firth.server.flight;
 
 import dev.firth.rows.ArrowRows;
+import dev.firth.rows.Conversion;
 import dev.firth.server.auth.Caller;
+import dev.firth.server.ingest.Sent;
 import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Write;
+import dev.firth.server.ingest.WriteId;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.nio.ByteBuffer;
@@ -77,12 +80,44 @@ final class BatchReader {
     return schemaMessage.capacity() + messageBytes + (rows == null ? 0 : rows.dictionaryBytes());
   }
 
-  Write read(String id, FlightMessages.Data data) {
-    if (rows == null) {
-      throw new FirthException(ErrorCode.INVALID, misfit);
-    }
+  /** The stream's next batch. It must be converted before the stream reads on. */
+  @SuppressWarnings("ReferenceEquality") // The very schema that the stream is bound to.
+  Sent sent(WriteId id, FlightMessages.Data data) {
+    return new Sent(
+        id,
+        caller,
+        data.body().remaining(),
+        schema -> {
+          if (schema != target.schema()) {
+            return lasting(id, data).source().apply(schema);
+          } else if (rows == null) {
+            throw new FirthException(ErrorCode.INVALID, misfit);
+          }
+          return batch(rows, data);
+        });
+  }
+
+  /** The same, with the dictionaries as they are now, so that it can be converted at any time. */
+  Sent lasting(WriteId id, FlightMessages.Data data) {
+    List<FlightMessages.Data> entries =
+        dictionaries.values().stream().flatMap(List::stream).toList();
+    ByteBuffer columns = schemaMessage;
+    return new Sent(
+        id,
+        caller,
+        Math.clamp(bytesOf(data) + messageBytes, 0, Integer.MAX_VALUE),
+        schema -> {
+          ArrowRows bound = ArrowRows.bind(schema, columns.duplicate());
+          entries.forEach(
+              entry ->
+                  bound.acceptDictionary(entry.header().duplicate(), entry.body().duplicate()));
+          return batch(bound, data);
+        });
+  }
+
+  private static Conversion.Source batch(ArrowRows rows, FlightMessages.Data data) {
     Write.requireSize(data.body().remaining());
-    return Write.checked(target, id, rows.convert(data.header(), data.body()), caller);
+    return rows.batch(data.header(), data.body());
   }
 
   private void remember(FlightMessages.Data data) {

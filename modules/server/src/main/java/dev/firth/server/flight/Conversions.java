@@ -4,10 +4,15 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.firth.runtime.Futures;
 import dev.firth.server.flight.FlightMessages.Data;
+import dev.firth.server.ingest.FirstTries;
 import dev.firth.server.ingest.Intake;
+import dev.firth.server.ingest.Receipt;
+import dev.firth.server.ingest.Sent;
 import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Write;
+import dev.firth.server.ingest.WriteId;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -27,8 +32,11 @@ final class Conversions {
    * A batch as a write.
    *
    * @param ifNew why the table no longer takes it. It is refused so unless it is a repeat.
+   * @param hasOwnId whether its sender gave it an ID
+   * @param kept the batch itself, if it may have to be converted again once it is answered
    */
-  record Converted(Write write, @Nullable FirthException ifNew) {}
+  record Converted(
+      Write write, @Nullable FirthException ifNew, boolean hasOwnId, @Nullable Sent kept) {}
 
   private final Intake intake;
   private final Inbox inbox;
@@ -78,37 +86,54 @@ final class Conversions {
     inbox.keep(reader.keptBytes());
   }
 
-  CompletableFuture<Converted> convert(String id, Data data) {
+  CompletableFuture<Converted> convert(WriteId id, Data data) {
     TableRef table = target().table().ref();
     CompletableFuture<Target> latest =
         intake.targets().latest(table) instanceof Target known && known.revision() >= madeFor
             ? completedFuture(known)
             : find(found -> found.revision() >= madeFor);
-    return latest.thenCompose(target -> convert(target, id, data));
+    return latest.thenCompose(target -> convert(target, id, data, true));
   }
 
-  private CompletableFuture<Converted> convert(Target target, String id, Data data) {
+  /** The last word on a batch that could not be converted. The future never fails. */
+  CompletableFuture<Receipt> reconsider(WriteId id, Data data, FirthException refusal) {
+    Receipt receipt = Receipt.refused(id.given() ? id.text() : null, refusal);
+    return intake.firstTries().reconsider(receipt, target(), reader.lasting(id, data), home);
+  }
+
+  private CompletableFuture<Converted> convert(
+      Target target, WriteId id, Data data, boolean mayAddColumns) {
     follow(target);
     requireSameHistory();
-    BatchReader current = reader;
+    Target current = target();
+    Sent sent = reader.sent(id, data);
+    FirthException ifNew = outdated() == null && compareOnly ? Write.unused(id.text()) : outdated();
     return intake
-        .convert(data.body().remaining(), () -> current.read(id, data), home)
-        .thenApply(
-            write -> {
-              FirthException ifNew =
-                  outdated() == null && compareOnly ? Write.unused(id) : outdated();
-              return new Converted(ifNew == null ? write : write.asRepeat(), ifNew);
-            })
+        .convert(sent.bytes(), () -> sent.convert(current, mayAddColumns && ifNew == null), home)
+        .thenApply(write -> converted(write, ifNew, id, data))
         .exceptionallyCompose(
-            error ->
-                Refusals.of(error).code().isMisfit()
-                    ? readSinceArrival()
-                        .thenCompose(
-                            fresh ->
-                                fresh.revision() > target().revision()
-                                    ? convert(fresh, id, data)
-                                    : asRepeat(id, data, Refusals.of(error)))
-                    : failedFuture(error));
+            error -> {
+              if (Futures.cause(error) instanceof Sent.NeedsColumns) {
+                return intake
+                    .evolution()
+                    .addColumns(current, sent, home)
+                    .thenCompose(
+                        next -> convert(next, id, data, next.revision() > current.revision()));
+              }
+              return Refusals.of(error).code().isMisfit()
+                  ? readSinceArrival()
+                      .thenCompose(
+                          fresh ->
+                              fresh.revision() > target().revision()
+                                  ? convert(fresh, id, data, true)
+                                  : asRepeat(id, data, Refusals.of(error)))
+                  : failedFuture(error);
+            });
+  }
+
+  private Converted converted(Write write, @Nullable FirthException ifNew, WriteId id, Data data) {
+    Sent kept = id.given() && FirstTries.mayBeNeeded(target()) ? reader.lasting(id, data) : null;
+    return new Converted(ifNew == null ? write : write.asRepeat(), ifNew, id.given(), kept);
   }
 
   /** One read of the head serves all the batches that had begun to arrive before it. */
@@ -125,18 +150,13 @@ final class Conversions {
             });
   }
 
-  private CompletableFuture<Converted> asRepeat(String id, Data data, FirthException misfit) {
-    BatchReader current = reader;
+  private CompletableFuture<Converted> asRepeat(WriteId id, Data data, FirthException misfit) {
+    Target current = target();
     FirthException refusal = requireNonNullElse(outdated(), misfit);
-    long bytes = data.body().remaining() + current.keptBytes();
+    Sent sent = reader.lasting(id, data);
     return intake
-        .convert(
-            Math.clamp(bytes, 0, Integer.MAX_VALUE),
-            () ->
-                Write.inEarlierSchema(
-                    current.target(), refusal, earlier -> current.rebound(earlier).read(id, data)),
-            home)
-        .thenApply(write -> new Converted(write, refusal));
+        .convert(sent.bytes(), () -> Write.inEarlierSchema(current, refusal, sent::convert), home)
+        .thenApply(write -> converted(write, refusal, id, data));
   }
 
   /** A restored table gives its revisions out again, and the batch's names may then mean others. */

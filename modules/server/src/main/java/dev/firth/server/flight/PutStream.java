@@ -14,6 +14,7 @@ import dev.firth.server.ingest.Destination;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Receipt;
 import dev.firth.server.ingest.Write;
+import dev.firth.server.ingest.WriteId;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.tables.StreamTable;
@@ -184,22 +185,21 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   }
 
   private void takeBatch(Data data) {
-    String id = null;
+    WriteId id = null;
     try {
-      if (!data.metadata().hasRemaining()) {
-        throw new FirthException(
-            ErrorCode.INVALID, "Send the write's ID as the batch's app_metadata");
-      }
-      id = Write.parseId(data.metadata());
-      caller.requireWrite(requireNonNull(table), id);
+      id =
+          data.metadata().hasRemaining()
+              ? WriteId.of(Write.parseId(data.metadata()))
+              : WriteId.madeFor(caller);
+      caller.requireWrite(requireNonNull(table), id.text());
     } catch (FirthException e) {
-      refuse(id, e);
+      refuse(id == null ? null : id.text(), e);
       return;
     }
     convert(id, data);
   }
 
-  private void convert(String id, Data data) {
+  private void convert(WriteId id, Data data) {
     then(
         conversions().convert(id, data),
         this::submitWithinRate,
@@ -208,10 +208,21 @@ final class PutStream extends ServerCall.Listener<byte[]> {
           if (refusal.code().retry()) {
             fail(refusal);
           } else {
-            submissions.refuse(id, refusal);
-            next();
+            then(
+                conversions().reconsider(id, data, refusal),
+                receipt -> answer(id, receipt),
+                results::abort);
           }
         });
+  }
+
+  private void answer(WriteId id, Receipt receipt) {
+    if (receipt.error() instanceof Receipt.Problem problem && problem.retry()) {
+      fail(problem.toException());
+    } else {
+      submissions.answer(id.text(), receipt);
+      next();
+    }
   }
 
   /** A stream that is over its rate is not read meanwhile, which holds its sender back. */

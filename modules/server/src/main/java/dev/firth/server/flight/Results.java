@@ -39,6 +39,7 @@ final class Results {
 
     void fill(Receipt value) {
       receipt = value;
+      listedRows += value.badRows().size();
       bytesInFlight -= bytes;
       writesInFlight--;
       pace();
@@ -57,6 +58,10 @@ final class Results {
   private final Queue<Object> notes = new ArrayDeque<>(0);
   private long bytesInFlight;
   private int writesInFlight;
+
+  /** The bad rows that the unsent results list. */
+  private long listedRows;
+
   private Input input = Input.IDLE;
   private @Nullable Status ending;
   private boolean closed;
@@ -161,13 +166,15 @@ final class Results {
     }
     while (!closed && !slots.isEmpty() && slots.element().receipt != null && call.isReady()) {
       Receipt receipt = requireNonNull(slots.remove().receipt);
+      listedRows -= receipt.badRows().size();
       call.sendMessage(FlightMessages.putResult(Json.write(receipt)));
       spoken = true;
       unread.moved(SLOT_BYTES);
     }
     try {
       boolean blocked = !closed && !call.isReady();
-      unread.resize(blocked ? SLOT_BYTES * ((long) slots.size() + notes.size()) : 0);
+      long slotBytes = blocked ? SLOT_BYTES * ((long) slots.size() + notes.size()) : 0;
+      unread.resize(slotBytes + (closed ? 0 : Receipt.BAD_ROW_BYTES * listedRows));
     } catch (FirthException _) {
       closeAsUnread();
     }

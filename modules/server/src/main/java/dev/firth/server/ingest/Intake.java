@@ -3,16 +3,19 @@ package dev.firth.server.ingest;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.Writes;
+import dev.firth.rows.BadRows;
 import dev.firth.rows.Compression;
 import dev.firth.rows.format.Swelling;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.api.ApiHandler;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
 import dev.firth.wire.Limits;
 import dev.firth.wire.Request;
+import dev.firth.wire.Share;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,18 +50,30 @@ public final class Intake {
   private final Swelling swelling;
   private final Targets targets;
   private final Crowds crowds = new Crowds();
+  private final FirstTries firstTries = new FirstTries(this);
+  private final SchemaEvolution evolution;
 
   /** What each I/O thread has submitted since it last waited for the network. */
   @SuppressWarnings("ThreadLocalUsage") // The threads end with the node that this belongs to.
   private final ThreadLocal<Turn> turn = ThreadLocal.withInitial(this::newTurn);
 
-  public Intake(Loop loop, Writes writes, Executor parsers, BodyBudget budget) {
+  public Intake(
+      Loop loop, Writes writes, Supplier<ApiHandler> catalog, Executor parsers, BodyBudget budget) {
     this.budget = budget;
     this.loop = loop;
     this.writes = writes;
     this.parsers = parsers;
     swelling = new Swelling(Math.clamp(budget.limit() / (2L * Limits.WRITE_BYTES), 1, 1024));
     targets = new Targets(loop, writes);
+    evolution = new SchemaEvolution(this, loop, catalog);
+  }
+
+  public FirstTries firstTries() {
+    return firstTries;
+  }
+
+  public SchemaEvolution evolution() {
+    return evolution;
   }
 
   public Targets targets() {
@@ -76,14 +92,20 @@ public final class Intake {
             swelling.convert(
                 () -> {
                   Write write = conversion.call();
-                  if (write.bytes() > bodyBytes + INLINE_BYTES) {
-                    excess.grow(write.bytes() - bodyBytes);
+                  long bytes = write.bytes() + Receipt.BAD_ROW_BYTES * write.badRows().size();
+                  if (bytes > bodyBytes + INLINE_BYTES) {
+                    excess.grow(bytes - bodyBytes);
                   }
                   return write;
                 });
     return bodyBytes <= INLINE_BYTES
         ? Futures.callOn(Runnable::run, counted).whenComplete((_, _) -> excess.release())
         : Futures.callOn(this::parse, counted).whenCompleteAsync((_, _) -> excess.release(), io);
+  }
+
+  /** Runs conversions whose rows are not kept. The future completes on the pool. */
+  <T> CompletableFuture<T> onPool(Callable<T> conversions) {
+    return Futures.callOn(this::parse, () -> swelling.convert(conversions));
   }
 
   /** Decompresses on a pool, where the future completes. The claim grows to the result's size. */
@@ -157,6 +179,21 @@ public final class Intake {
     }
     batch.add(new Submission(request, io));
     return batch.getLast().result;
+  }
+
+  /** Submits a write in which these rows were rescued. The future never fails. */
+  public CompletableFuture<Receipt> submit(Share share, List<BadRows.Row> rescued, Executor io) {
+    String id = share.id();
+    CompletableFuture<Receipt> receipt =
+        submit(share, io).thenApply(answer -> Receipt.of(id, answer, rescued));
+    return rescued.isEmpty() ? receipt : holding(Receipt.BAD_ROW_BYTES * rescued.size(), receipt);
+  }
+
+  /** Counts memory that is in use until the future completes. */
+  public <T> CompletableFuture<T> holding(long bytes, CompletableFuture<T> until) {
+    BodyBudget.Claim memory = budget.open();
+    memory.force(bytes);
+    return until.whenComplete((_, _) -> memory.release());
   }
 
   /** Runs once the thread has read every connection that was ready. */

@@ -1,6 +1,8 @@
 package dev.firth.server.ingest;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.firth.rows.BadRows;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -11,40 +13,72 @@ import org.jspecify.annotations.Nullable;
  * The JSON that answers a write. With only an error, it answers any refused request.
  *
  * @param crowded true if others wait for room in one of its buckets, and otherwise absent
+ * @param badRows the rows that were rescued, or for which the write was refused
+ * @param firstSchemaId as in {@link Answer.Refusal}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Receipt(
     @Nullable String id,
     @Nullable List<Part> parts,
     @Nullable Problem error,
-    @Nullable Boolean crowded) {
+    @Nullable Boolean crowded,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<BadRows.Row> badRows,
+    @JsonIgnore int firstSchemaId) {
+  /** About what the entry of a bad row takes in memory. */
+  public static final long BAD_ROW_BYTES = 400;
+
   /** A write's rows in one bucket. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Part(int bucket, long epoch, @Nullable Long offset, int rows, boolean duplicate) {}
 
   /** Why a request was refused. */
-  public record Problem(String code, boolean retry, String message) {}
-
-  public static Receipt refused(@Nullable String id, FirthException refusal) {
-    return refused(id, refusal.code(), refusal.getMessage());
+  public record Problem(String code, boolean retry, String message) {
+    public FirthException toException() {
+      return new FirthException(ErrorCode.parse(code), message);
+    }
   }
 
-  public static Receipt of(String id, Answer answer) {
+  public static Receipt refused(@Nullable String id, FirthException refusal) {
+    return of(id, new Answer.Refusal(refusal.code(), refusal.getMessage()))
+        .listing(refusal instanceof BadRows bad ? bad.rows() : List.of());
+  }
+
+  public static Receipt of(@Nullable String id, Answer answer) {
     return switch (answer) {
       case Answer.Ack ack ->
           new Receipt(
               id,
               ack.byBucket().stream().map(Receipt::partOf).toList(),
               null,
-              ack.crowded() ? true : null);
-      case Answer.Refusal refusal -> refused(id, refusal.code(), refusal.message());
+              ack.crowded() ? true : null,
+              List.of(),
+              Answer.Refusal.NO_SCHEMA);
+      case Answer.Refusal(ErrorCode code, String message, int firstSchemaId) ->
+          new Receipt(
+              id,
+              null,
+              new Problem(code.text(), code.retry(), message),
+              null,
+              List.of(),
+              firstSchemaId);
       default -> throw new IllegalArgumentException("A write got " + answer);
     };
   }
 
+  /** The answer to a write that, if it is acknowledged, has had these rows rescued. */
+  public static Receipt of(String id, Answer answer, List<BadRows.Row> rescued) {
+    return answer instanceof Answer.Ack && !rescued.isEmpty()
+        ? of(id, answer).listing(rescued)
+        : of(id, answer);
+  }
+
   /** Acknowledges a write without rows. */
   public static Receipt empty(String id) {
-    return new Receipt(id, List.of(), null, null);
+    return new Receipt(id, List.of(), null, null, List.of(), Answer.Refusal.NO_SCHEMA);
+  }
+
+  public Receipt listing(List<BadRows.Row> rows) {
+    return new Receipt(id, parts, error, crowded, rows, firstSchemaId);
   }
 
   /** Whether the table has not seen the ID, and would not take these rows as a new write. */
@@ -67,10 +101,6 @@ public record Receipt(
 
   public int httpStatus() {
     return error == null ? 200 : ErrorCode.parse(error.code()).httpStatus();
-  }
-
-  private static Receipt refused(@Nullable String id, ErrorCode code, String message) {
-    return new Receipt(id, null, new Problem(code.text(), code.retry(), message), null);
   }
 
   private static Part partOf(Answer.Ack ack) {

@@ -3,6 +3,7 @@ package dev.firth.server.ingest;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
+import dev.firth.rows.BadRows;
 import dev.firth.rows.BucketRows;
 import dev.firth.rows.StreamLayout;
 import dev.firth.server.auth.Caller;
@@ -25,18 +26,27 @@ import java.util.function.Function;
  *
  * @param bucket that of all its rows, or {@link #SPREAD}
  * @param rows in the order written. There may be none.
+ * @param badRows those of them that stand for rows which did not fit
  */
 public record Write(
-    Target target, String id, int bucket, int rowCount, ByteBuffer rows, Basis.Claim claim) {
+    Target target,
+    String id,
+    int bucket,
+    int rowCount,
+    ByteBuffer rows,
+    Basis.Claim claim,
+    List<BadRows.Row> badRows) {
   /** Stands for the bucket of rows that fall in several. */
   public static final int SPREAD = -1;
 
   /** Makes the checks that converting the rows did not: their size, and whose they are. */
-  public static Write checked(Target target, String id, List<BucketRows> parts, Caller caller) {
+  public static Write checked(
+      Target target, String id, List<BucketRows> parts, List<BadRows.Row> badRows, Caller caller) {
     requireSize(parts.stream().mapToLong(part -> part.bytes().remaining()).sum());
     BucketRows all = joined(parts);
     caller.requireOwnRows(target.schema(), all.bytes(), all.rowCount());
-    return new Write(target, id, all.bucket(), all.rowCount(), all.bytes(), Basis.Claim.NEW);
+    return new Write(
+        target, id, all.bucket(), all.rowCount(), all.bytes(), Basis.Claim.NEW, badRows);
   }
 
   private static BucketRows joined(List<BucketRows> parts) {
@@ -71,7 +81,11 @@ public record Write(
 
   /** The same, to be taken only as a duplicate. */
   public Write asRepeat() {
-    return new Write(target, id, bucket, rowCount, rows, Basis.Claim.REPEAT);
+    return new Write(target, id, bucket, rowCount, rows, Basis.Claim.REPEAT, badRows);
+  }
+
+  Write withId(String other) {
+    return new Write(target, other, bucket, rowCount, rows, claim, badRows);
   }
 
   public boolean isEmpty() {

@@ -110,7 +110,7 @@ class StreamOrderTest {
   }
 
   private Write write(String id, int bucket) {
-    return new Write(target, id, bucket, 1, ByteBuffer.allocate(0), Basis.Claim.NEW);
+    return new Write(target, id, bucket, 1, ByteBuffer.allocate(0), Basis.Claim.NEW, List.of());
   }
 
   private Share send(String id, int bucket) {

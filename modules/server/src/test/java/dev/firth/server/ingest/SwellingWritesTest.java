@@ -14,6 +14,7 @@ import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -31,7 +32,7 @@ class SwellingWritesTest {
 
   private final ManualLoop loop = new ManualLoop(1);
   private final Intake intake =
-      new Intake(loop, null, Runnable::run, new BodyBudget(64 << 20, loop::nowMs));
+      new Intake(loop, null, null, Runnable::run, new BodyBudget(64 << 20, loop::nowMs));
 
   @Test
   void writesThatOneThreadReadsTogetherAreRefusedOnceMemoryIsSpent() {
@@ -93,6 +94,7 @@ class SwellingWritesTest {
   }
 
   private static Write writeOf(long bytes) {
-    return new Write(null, "w:1", 0, 1, ByteBuffer.allocate((int) bytes), Basis.Claim.NEW);
+    return new Write(
+        null, "w:1", 0, 1, ByteBuffer.allocate((int) bytes), Basis.Claim.NEW, List.of());
   }
 }

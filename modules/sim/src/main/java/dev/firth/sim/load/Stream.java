@@ -258,7 +258,7 @@ public final class Stream {
     world.trace(() -> "client's " + message.shares() + " gets " + answer);
     switch (answer) {
       case Answer.Ack ack -> clients.ledger().acknowledged(message.shares(), sending, ack);
-      case Answer.Refusal(ErrorCode code, String text) -> {
+      case Answer.Refusal(ErrorCode code, String text, _) -> {
         boolean gone = code == ErrorCode.NOT_FOUND || code == ErrorCode.STALE_TABLE;
         if (code == ErrorCode.STALE_TABLE && !share.spread() && isStale(message, share.bucket())) {
           world.mark("a share that was split under an old N is refused");

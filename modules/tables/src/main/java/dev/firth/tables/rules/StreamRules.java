@@ -8,6 +8,7 @@ import static dev.firth.rows.StreamLayout.REVISION_PROPERTY;
 
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
+import dev.firth.rows.WriteRules;
 import dev.firth.tables.Definition;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -89,7 +90,8 @@ public final class StreamRules {
         field.fieldId(),
         buckets(table.properties()),
         table.specs(),
-        revision(table.properties()));
+        revision(table.properties()),
+        WriteRules.of(table.properties()));
   }
 
   private static int revision(Map<String, String> properties) {
@@ -116,12 +118,14 @@ public final class StreamRules {
     Map<String, String> properties = new TreeMap<>(table.properties());
     properties.put(BUCKETS_PROPERTY, Integer.toString(buckets(properties)));
     ISOLATION_LEVELS.forEach(level -> properties.putIfAbsent(level, "snapshot"));
+    WriteRules.of(properties).check(WriteRules.STRICT);
     TableMetadata started =
         TableMetadata.buildFrom(table)
             .setCurrentSchema(new Schema(columns, table.schema().identifierFieldIds()), lastId)
             .setProperties(properties)
-            .removeProperties(Set.of(REVISION_PROPERTY))
+            .removeProperties(Set.of(REVISION_PROPERTY, WriteRules.EARLIER))
             .build();
+    started = withRescueColumns(started);
     TableRules.checkSpec(started.spec());
     checkRows(name, started);
     checkSortOrder(name, started);
@@ -129,7 +133,9 @@ public final class StreamRules {
   }
 
   /** Checks a change to a table that takes streams, and follows a rename of its key column. */
-  static TableMetadata evolve(TableName name, TableMetadata before, TableMetadata after) {
+  static TableMetadata evolve(TableName name, TableMetadata before, TableMetadata asked) {
+    WriteRules.of(asked.properties()).check(WriteRules.of(before.properties()));
+    TableMetadata after = withRescueColumns(asked);
     int keyId = layout(Definition.of(name, before)).keyFieldId();
     String key = after.properties().get(KEY_PROPERTY);
     String keyNow = after.schema().findColumnName(keyId);
@@ -182,15 +188,53 @@ public final class StreamRules {
                         && is.fields().equals(was.fields()));
   }
 
-  /** Only Firth sets the property, whatever the commit did to it. The first revision has none. */
+  /** Adds the columns that the table's rules rescue data into. */
+  private static TableMetadata withRescueColumns(TableMetadata table) {
+    List<NestedField> columns = new ArrayList<>(table.schema().columns());
+    int lastId = table.lastColumnId();
+    for (Map.Entry<String, Type> column :
+        WriteRules.of(table.properties()).rescueColumns().entrySet()) {
+      NestedField wanted = NestedField.optional(lastId + 1, column.getKey(), column.getValue());
+      NestedField found = table.schema().asStruct().caseInsensitiveField(wanted.name());
+      if (found == null) {
+        columns.add(wanted);
+        lastId++;
+      } else if (!alike(found, wanted)) {
+        throw invalid(
+            "The column '%s' is reserved for rescued data, and must be an optional %s"
+                .formatted(found.name(), wanted.type()));
+      }
+    }
+    return lastId == table.lastColumnId()
+        ? table
+        : TableMetadata.buildFrom(table)
+            .setCurrentSchema(new Schema(columns, table.schema().identifierFieldIds()), lastId)
+            .build();
+  }
+
+  /**
+   * Only Firth sets the revision and the earlier rules, whatever the commit did to them. The first
+   * revision has no property.
+   */
   private static TableMetadata.Builder withRevision(TableMetadata before, TableMetadata after) {
+    WriteRules rules = WriteRules.of(before.properties());
+    Map<String, String> properties = new TreeMap<>(after.properties());
+    String earlier =
+        properties.compute(
+            WriteRules.EARLIER, (_, _) -> rules.earlierAfter(WriteRules.of(after.properties())));
     boolean same =
-        before.currentSchemaId() == after.currentSchemaId()
+        rules.equals(WriteRules.of(properties))
+            && before.currentSchemaId() == after.currentSchemaId()
             && before.defaultSpecId() == after.defaultSpecId()
             && before.schemas().size() == after.schemas().size()
             && before.specs().size() == after.specs().size();
     int revision = revision(before.properties()) + (same ? 0 : 1);
     TableMetadata.Builder builder = TableMetadata.buildFrom(after);
+    if (earlier == null) {
+      builder.removeProperties(Set.of(WriteRules.EARLIER));
+    } else {
+      builder.setProperties(Map.of(WriteRules.EARLIER, earlier));
+    }
     return revision == 1
         ? builder.removeProperties(Set.of(REVISION_PROPERTY))
         : builder.setProperties(Map.of(REVISION_PROPERTY, Integer.toString(revision)));

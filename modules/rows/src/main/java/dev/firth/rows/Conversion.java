@@ -1,0 +1,208 @@
+package dev.firth.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.Bytes;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.format.SentRow;
+import dev.firth.rows.format.UnknownFields;
+import dev.firth.rows.text.TextValues;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Home;
+import dev.firth.wire.Limits;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts one write, of any format, to one schema under that schema's {@link WriteRules}. The rows
+ * depend on nothing else but the write's ID, so a retry can be converted just as its first try was.
+ * For one thread.
+ */
+public final class Conversion {
+  /** A write with more is refused, and only so many are listed. */
+  public static final int MOST_BAD_ROWS = 10_000;
+
+  /** A write as it was sent. It may be read any number of times. */
+  public interface Source {
+    /** Calls {@link #begin}, and then {@link #add} for each row. */
+    void readInto(Conversion conversion);
+  }
+
+  private final RowSchema schema;
+  private final String writeId;
+  private final @Nullable RescuedFields rescuedFields;
+  private final @Nullable NewColumns newColumns;
+  private final List<BadRows.Row> badRows = new ArrayList<>();
+  private @Nullable BadValue firstBad;
+  private Bytes out = new Bytes(0);
+  private int rowCount;
+  private boolean checksEachRow;
+
+  public Conversion(RowSchema schema, String writeId) {
+    this.schema = schema;
+    this.writeId = writeId;
+    WriteRules rules = schema.rules();
+    rescuedFields = schema.rescuesFields() ? new RescuedFields() : null;
+    newColumns =
+        rules.addsFields() ? new NewColumns(schema.row().leaves, rules.maxColumns()) : null;
+  }
+
+  /** Some valid rows that hold nothing. */
+  public static ByteBuffer emptyRows(RowSchema schema, int count) {
+    Bytes rows = new Bytes(64);
+    for (int i = 0; i < count; i++) {
+      new Salvage(schema.row(), rows).finish(schema.keyIndex());
+    }
+    return rows.view();
+  }
+
+  /** Checked rows by ascending bucket. Throws {@link BadRows}, another INVALID, or TOO_LARGE. */
+  public List<BucketRows> read(Source source) {
+    source.readInto(this);
+    if (badRows.isEmpty() || schema.rescuesRows()) {
+      try {
+        return schema.split(out, rowCount);
+      } catch (FirthException refusal) {
+        if (refusal.code() != ErrorCode.INVALID) {
+          throw refusal;
+        }
+      }
+    }
+    // Checking the rows together is faster, but stops at the first bad one.
+    checksEachRow = true;
+    source.readInto(this);
+    if (!badRows.isEmpty() && !schema.rescuesRows()) {
+      throw refusal(badRows.size() == 1 ? "" : ". In all, " + badRows.size() + " rows are bad");
+    }
+    return schema.split(out, rowCount);
+  }
+
+  /** The rows that {@link #read} has rescued. */
+  public List<BadRows.Row> badRows() {
+    return List.copyOf(badRows);
+  }
+
+  /** Whether {@link #read}, even if it threw, has met fields that can become columns. */
+  public boolean hasNewColumns() {
+    return newColumns != null && newColumns.canBeAdded();
+  }
+
+  /** The schema with those columns, whose IDs follow the given one. */
+  public RowSchema withNewColumns(int lastColumnId) {
+    return schema.with(requireNonNull(newColumns).addTo(schema.schema(), lastColumnId));
+  }
+
+  RowSchema schema() {
+    return schema;
+  }
+
+  /** Null if an unknown field makes its row bad. */
+  @Nullable UnknownFields unknownFields() {
+    return rescuedFields != null ? rescuedFields : newColumns;
+  }
+
+  /** Starts over, and returns the bytes that rows are to be encoded into. */
+  Bytes begin(int expectedBytes) {
+    badRows.clear();
+    rowCount = 0;
+    if (checksEachRow) {
+      out.truncate(0);
+    } else {
+      out = new Bytes(expectedBytes, Limits.WRITE_BYTES);
+    }
+    return out;
+  }
+
+  int rowCount() {
+    return rowCount;
+  }
+
+  <E extends Exception> void add(SentRow<E> row) throws E {
+    int start = out.size();
+    boolean added = false;
+    try {
+      encode(row, start);
+      added = true;
+    } catch (BadValue bad) {
+      out.truncate(start);
+      addBad(row, bad);
+      added = true;
+    } finally {
+      if (added) {
+        rowCount++;
+      } else {
+        out.truncate(start);
+      }
+    }
+  }
+
+  private <E extends Exception> void encode(SentRow<E> row, int start) throws E {
+    if (rescuedFields != null) {
+      rescuedFields.clear();
+    } else if (newColumns != null) {
+      newColumns.beginRow();
+    }
+    row.encode();
+    if (newColumns != null) {
+      newColumns.requireNoneInRow();
+    } else if (rescuedFields != null && rescuedFields.mark() > 0) {
+      insertRescued(start, rescuedFields.encode());
+    }
+    if (checksEachRow) {
+      var _ = schema.checkRow(out.view(), start);
+    }
+  }
+
+  private void insertRescued(int rowAt, Bytes value) {
+    int column = schema.row().indexOf(WriteRules.RESCUED_COLUMN);
+    if (RowBytes.bit(out.view(), rowAt, column)) {
+      throw new BadValue(
+          WriteRules.RESCUED_COLUMN, "it is given, and the row has unknown fields too");
+    }
+    out.setBit(rowAt, column);
+    out.insert(RowBytes.find(schema.row(), out.view(), rowAt, column), value);
+  }
+
+  private void addBad(SentRow<?> row, BadValue bad) {
+    if (badRows.size() == MOST_BAD_ROWS) {
+      throw refusal(
+          ". More than %d rows are bad, which no table takes in one write"
+              .formatted(MOST_BAD_ROWS));
+    } else if (badRows.isEmpty()) {
+      firstBad = bad;
+    }
+    badRows.add(
+        new BadRows.Row(rowCount + 1, wellFormed(bad.column()), wellFormed(bad.getMessage())));
+    if (!schema.rescuesRows()) {
+      return;
+    }
+    Field columns = schema.row();
+    String reason = (bad.column().isEmpty() ? "" : bad.column() + ": ") + bad.getMessage();
+    Salvage salvage = new Salvage(columns, out);
+    salvage.offer(columns.indexOf(WriteRules.BAD_ROW_COLUMN), row.original());
+    salvage.offer(columns.indexOf(WriteRules.BAD_REASON_COLUMN), reason.getBytes(UTF_8));
+    row.salvage(salvage);
+    if (Home.keyNamedBy(writeId) instanceof String key) {
+      int index = schema.keyIndex();
+      salvage.offer(index, () -> TextValues.write(columns.children[index], key, out));
+    }
+    salvage.finish(schema.keyIndex());
+  }
+
+  /** A message quotes the sender's text, which may hold half of a surrogate pair. */
+  private static String wellFormed(String text) {
+    return new String(text.getBytes(UTF_8), UTF_8);
+  }
+
+  private BadRows refusal(String count) {
+    BadValue first = requireNonNull(firstBad);
+    String message = first.inRow(badRows.getFirst().row()).getMessage() + count;
+    return new BadRows(schema.rescuesRows() ? message : message + ". " + first.advice(), badRows());
+  }
+}

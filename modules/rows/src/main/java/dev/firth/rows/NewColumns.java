@@ -1,0 +1,187 @@
+package dev.firth.rows;
+
+import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.UnknownFields;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/** Works out the columns that a table needs for one write's unknown fields. */
+final class NewColumns implements UnknownFields {
+  private static final int MOST_DEPTH = 16;
+  private static final Pattern NAME = Pattern.compile("[^.\\p{C}]{1,128}");
+  private static final Set<String> RESERVED =
+      Set.of(
+          StreamLayout.BUCKET_COLUMN,
+          StreamLayout.OFFSET_COLUMN,
+          WriteRules.RESCUED_COLUMN,
+          WriteRules.BAD_ROW_COLUMN,
+          WriteRules.BAD_REASON_COLUMN);
+
+  /** A whole type, or else the fields of a struct, or a list's {@link #ELEMENT}. */
+  private static final class Shape {
+    final Map<String, Shape> parts = new LinkedHashMap<>();
+    @Nullable Type type;
+  }
+
+  private final Map<Integer, Shape> byStruct = new HashMap<>();
+  private final String advice;
+  private int room;
+  private @Nullable BadValue lacking;
+
+  NewColumns(int columns, int maxColumns) {
+    room = maxColumns - columns;
+    advice =
+        ("Adding it needs a token with the scope 'evolve', at most %d columns in all (%s), and a name"
+                + " of up to 128 characters, without a dot, that differs from the others by more than case")
+            .formatted(maxColumns, WriteRules.MAX_COLUMNS);
+  }
+
+  @Override
+  public void found(Field struct, String name, Value value) {
+    value.describe(
+        (path, type) -> {
+          if (lacking == null) {
+            lacking = BadValue.unknownColumn(struct, name).advising(advice);
+          }
+          if (room >= 0 && path.size() < MOST_DEPTH) {
+            add(struct, Stream.concat(Stream.of(name), path.stream()).toList(), type);
+          }
+        });
+  }
+
+  @Override
+  public int mark() {
+    return 0;
+  }
+
+  @Override
+  public void wereIn(int mark, Field collection, String item) {}
+
+  void beginRow() {
+    lacking = null;
+  }
+
+  /** A row is bad until its columns exist. It is read to its end first, to find them all. */
+  void requireNoneInRow() {
+    if (lacking != null) {
+      throw lacking;
+    }
+  }
+
+  /** Whether there are any, and all are within the limit. One stray write must not use that up. */
+  boolean canBeAdded() {
+    return room >= 0 && byStruct.values().stream().anyMatch(shape -> !shape.parts.isEmpty());
+  }
+
+  /** The schema with the new columns, whose IDs follow the given one. */
+  Schema addTo(Schema schema, int lastColumnId) {
+    AtomicInteger ids = new AtomicInteger(lastColumnId);
+    return new Schema(
+        schema.schemaId(),
+        widen(Field.ROW_ID, schema.asStruct(), ids).asStructType().fields(),
+        schema.identifierFieldIds());
+  }
+
+  /** The first value decides a type, except that a fraction makes whole numbers doubles. */
+  private void add(Field struct, List<String> path, Type type) {
+    Shape shape = byStruct.computeIfAbsent(struct.id, _ -> new Shape());
+    int known = 0;
+    for (; known < path.size() && shape.parts.get(path.get(known)) instanceof Shape part; known++) {
+      shape = part;
+    }
+    if (known == path.size()) {
+      if (shape.type instanceof Types.LongType && type instanceof Types.DoubleType) {
+        shape.type = type;
+      }
+      return;
+    }
+    String step = path.get(known);
+    boolean fits =
+        known == 0
+            ? isFree(step, struct.childNames()) && isFree(step, RESERVED)
+            : shape.type == null && !step.equals(ELEMENT) && !shape.parts.containsKey(ELEMENT);
+    List<String> rest = path.subList(known, path.size());
+    if (fits
+        && isFree(step, shape.parts.keySet())
+        && rest.stream().allMatch(name -> name.equals(ELEMENT) || isFree(name, Set.of()))
+        && hasGoodNames(type)) {
+      for (String name : rest) {
+        shape = shape.parts.computeIfAbsent(name, _ -> new Shape());
+      }
+      shape.type = type;
+      room -= StreamLayout.leaves(List.of(NestedField.optional(0, step, type)));
+    }
+  }
+
+  /** Spark cannot read a table with two names that differ only in case. */
+  private static boolean isFree(String name, Set<String> taken) {
+    return NAME.matcher(name).matches() && taken.stream().noneMatch(name::equalsIgnoreCase);
+  }
+
+  private static boolean hasGoodNames(Type type) {
+    if (type.isPrimitiveType()) {
+      return true;
+    }
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    List<NestedField> fields = type.asNestedType().fields();
+    return !fields.isEmpty()
+        && fields.stream()
+            .allMatch(
+                field ->
+                    isFree(field.name(), Set.of())
+                        && names.add(field.name())
+                        && hasGoodNames(field.type()));
+  }
+
+  private Type widen(int id, Type type, AtomicInteger ids) {
+    if (type instanceof Types.ListType list) {
+      Type element = widen(list.elementId(), list.elementType(), ids);
+      return list.isElementOptional()
+          ? Types.ListType.ofOptional(list.elementId(), element)
+          : Types.ListType.ofRequired(list.elementId(), element);
+    } else if (type instanceof Types.MapType map) {
+      Type value = widen(map.valueId(), map.valueType(), ids);
+      return map.isValueOptional()
+          ? Types.MapType.ofOptional(map.keyId(), map.valueId(), map.keyType(), value)
+          : Types.MapType.ofRequired(map.keyId(), map.valueId(), map.keyType(), value);
+    } else if (type.isPrimitiveType()) {
+      return type;
+    }
+    List<NestedField> fields = new ArrayList<>();
+    for (NestedField field : type.asStructType().fields()) {
+      fields.add(NestedField.from(field).ofType(widen(field.fieldId(), field.type(), ids)).build());
+    }
+    if (byStruct.get(id) instanceof Shape added) {
+      fields.addAll(
+          TypeUtil.assignFreshIds(typeOf(added), ids::incrementAndGet).asStructType().fields());
+    }
+    return Types.StructType.of(fields);
+  }
+
+  private static Type typeOf(Shape shape) {
+    if (shape.type != null) {
+      return shape.type;
+    } else if (shape.parts.get(ELEMENT) instanceof Shape element) {
+      return Types.ListType.ofOptional(0, typeOf(element));
+    }
+    return Types.StructType.of(
+        shape.parts.entrySet().stream()
+            .map(part -> NestedField.optional(0, part.getKey(), typeOf(part.getValue())))
+            .toList());
+  }
+}

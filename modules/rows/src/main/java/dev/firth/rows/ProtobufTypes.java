@@ -1,0 +1,171 @@
+package dev.firth.rows;
+
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.Field;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/** A table's protobuf descriptor, and the column types of its fields. */
+final class ProtobufTypes {
+  static final String TIMESTAMP = "google.protobuf.Timestamp";
+
+  /** Every load of the table carries it. */
+  private static final int DESCRIPTOR_CHARS = 128 << 10;
+
+  private static final int MOST_DEPTH = 16;
+  private static final int MOST_FIELDS = 10_000;
+
+  private final String path;
+  private int fields;
+
+  private ProtobufTypes(String path) {
+    this.path = path;
+  }
+
+  /** The message that a row is. Throws INVALID unless the properties describe one. */
+  static Descriptor message(WriteRules rules) {
+    String encoded = rules.properties().get(WriteRules.PROTOBUF_DESCRIPTOR);
+    String name = rules.properties().get(WriteRules.PROTOBUF_MESSAGE);
+    if (encoded == null || name == null) {
+      throw invalid(
+          "Protobuf needs both of the table properties %s and %s"
+              .formatted(WriteRules.PROTOBUF_DESCRIPTOR, WriteRules.PROTOBUF_MESSAGE));
+    } else if (encoded.length() > DESCRIPTOR_CHARS) {
+      throw invalid(
+          WriteRules.PROTOBUF_DESCRIPTOR + " may have at most " + DESCRIPTOR_CHARS + " characters");
+    }
+    List<Descriptor> all =
+        files(encoded).stream().flatMap(file -> withNested(file.getMessageTypes())).toList();
+    for (Descriptor message : all) {
+      if (message.getFullName().equals(name)) {
+        return message;
+      }
+    }
+    throw invalid(
+        "%s must be the full name of a message in the descriptor, such as one of %s"
+            .formatted(
+                WriteRules.PROTOBUF_MESSAGE,
+                all.reversed().stream().limit(10).map(Descriptor::getFullName).toList()));
+  }
+
+  /** Whether it is one of Google's messages that make a single value optional. */
+  static boolean isWrapper(Descriptor message) {
+    return message.getFile().getName().equals("google/protobuf/wrappers.proto")
+        && message.getFields().size() == 1;
+  }
+
+  /** The type for a new column. Throws {@link BadValue} if the descriptor gives none. */
+  static Type ofField(Descriptor row, Field columns, Field struct, String name) {
+    String path = struct.pathOf(name);
+    Descriptor message = messageOf(row, columns, struct);
+    if (message != null && message.findFieldByName(name) instanceof FieldDescriptor field) {
+      return new ProtobufTypes(path).typeOf(field, 0);
+    }
+    throw new BadValue(path, "the table's descriptor has no such field")
+        .advising("Set " + WriteRules.PROTOBUF_DESCRIPTOR + " to the sender's");
+  }
+
+  /** The message that fills a struct somewhere in a column. */
+  private static @Nullable Descriptor messageOf(Descriptor message, Field column, Field struct) {
+    if (column.id == struct.id) {
+      return message;
+    } else if (column.type.isListType()) {
+      return messageOf(message, column.children[0], struct);
+    }
+    // A map's entry is a message with the same names as a map column's children.
+    for (FieldDescriptor field : message.getFields()) {
+      int index = column.indexOf(field.getName());
+      if (index >= 0
+          && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+          && messageOf(field.getMessageType(), column.children[index], struct)
+              instanceof Descriptor found) {
+        return found;
+      }
+    }
+    return null;
+  }
+
+  private Type typeOf(FieldDescriptor field, int depth) {
+    if (depth > MOST_DEPTH || ++fields > MOST_FIELDS) {
+      throw new BadValue(path, "its message contains itself, or is too large for a column");
+    } else if (field.isMapField()) {
+      List<FieldDescriptor> entry = field.getMessageType().getFields();
+      return Types.MapType.ofOptional(
+          0, 1, typeOf(entry.get(0), depth + 1), typeOf(entry.get(1), depth + 1));
+    }
+    Type single =
+        switch (field.getType()) {
+          case BOOL -> Types.BooleanType.get();
+          case INT32, SINT32, SFIXED32 -> Types.IntegerType.get();
+          case INT64, SINT64, SFIXED64, UINT32, FIXED32 -> Types.LongType.get();
+          case UINT64, FIXED64 -> Types.DecimalType.of(20, 0);
+          case FLOAT -> Types.FloatType.get();
+          case DOUBLE -> Types.DoubleType.get();
+          case STRING, ENUM -> Types.StringType.get();
+          case BYTES -> Types.BinaryType.get();
+          case MESSAGE, GROUP -> typeOf(field.getMessageType(), depth + 1);
+        };
+    return field.isRepeated() ? Types.ListType.ofOptional(0, single) : single;
+  }
+
+  private Type typeOf(Descriptor message, int depth) {
+    if (message.getFullName().equals(TIMESTAMP)) {
+      return Types.TimestampType.withZone();
+    } else if (isWrapper(message)) {
+      return typeOf(message.getFields().getFirst(), depth);
+    }
+    return Types.StructType.of(
+        message.getFields().stream()
+            .map(field -> NestedField.optional(0, field.getName(), typeOf(field, depth)))
+            .toList());
+  }
+
+  /** protoc lists each file after those that it imports. */
+  private static Collection<FileDescriptor> files(String encoded) {
+    Map<String, FileDescriptor> files = new LinkedHashMap<>();
+    try {
+      for (FileDescriptorProto file :
+          FileDescriptorSet.parseFrom(Base64.getMimeDecoder().decode(encoded)).getFileList()) {
+        FileDescriptor[] imports =
+            file.getDependencyList().stream()
+                .map(files::get)
+                .filter(Objects::nonNull)
+                .toArray(FileDescriptor[]::new);
+        files.put(file.getName(), FileDescriptor.buildFrom(file, imports));
+      }
+    } catch (InvalidProtocolBufferException | DescriptorValidationException | RuntimeException e) {
+      throw invalid(
+          "%s must be the output of 'protoc --include_imports --descriptor_set_out', in base64: %s"
+              .formatted(WriteRules.PROTOBUF_DESCRIPTOR, e.getMessage()));
+    }
+    return files.values();
+  }
+
+  private static Stream<Descriptor> withNested(List<Descriptor> messages) {
+    return messages.stream()
+        .flatMap(
+            message -> Stream.concat(withNested(message.getNestedTypes()), Stream.of(message)));
+  }
+
+  private static FirthException invalid(String message) {
+    return new FirthException(ErrorCode.INVALID, message);
+  }
+}

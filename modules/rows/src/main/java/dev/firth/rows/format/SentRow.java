@@ -1,0 +1,25 @@
+package dev.firth.rows.format;
+
+/**
+ * One row as its sender gave it. Values are encoded into the bytes of the write that is being read.
+ *
+ * @param <E> what it throws if the data around the row cannot be read either
+ */
+public interface SentRow<E extends Exception> {
+  /** Takes the values that can be saved from a bad row. */
+  interface Cells {
+    /**
+     * Runs the encoder, which writes a top-level column's value, or nothing, or throws BadValue.
+     */
+    void offer(int column, Runnable encoder);
+  }
+
+  /** Encodes the whole row, or throws {@link BadValue}. The other methods may follow that. */
+  void encode() throws E;
+
+  /** Offers each of its values by itself. */
+  void salvage(Cells cells);
+
+  /** Its bytes as they were sent. */
+  byte[] original();
+}

@@ -1,0 +1,252 @@
+package dev.firth.rows.text;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.Bytes;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.SentRow;
+import dev.firth.rows.format.TimeRules;
+import dev.firth.rows.format.UnknownFields;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/** Each in turn of the rows in some JSON text. For one thread. */
+public final class JsonRow implements SentRow<IOException> {
+  /** Zero bytes at the start of a line would pass for UTF-16. */
+  private static final JsonFactory UTF8_JSON =
+      RowParser.JSON.rebuild().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
+
+  private final Field columns;
+  private final RowParser parser;
+  private final @Nullable UnknownFields unknown;
+  private @Nullable BiFunction<Field, String, Type> declaredTypes;
+  private byte[] text = new byte[0];
+  private @Nullable JsonParser json;
+
+  /** Where in the text the parser began. */
+  private int base;
+
+  private int start;
+  private int end;
+  private @Nullable BadValue malformed;
+
+  public JsonRow(Field columns, Bytes out, TimeRules times, @Nullable UnknownFields unknown) {
+    this.columns = columns;
+    this.unknown = unknown;
+    parser = new RowParser(columns, out, times, unknown, this::takeUnknown);
+  }
+
+  /** Gives the types of a struct's unknown fields, which are otherwise inferred from the values. */
+  public void declareTypes(BiFunction<Field, String, Type> types) {
+    declaredTypes = types;
+  }
+
+  /** Starts on a range of text. The caller moves the parser to each row's first token. */
+  public JsonParser open(byte[] utf8, int from, int to) throws IOException {
+    text = utf8;
+    base = from;
+    end = from;
+    malformed = null;
+    json = UTF8_JSON.createParser(utf8, from, to - from);
+    return json;
+  }
+
+  /** Makes a range of text that is not JSON the next row. */
+  public void setMalformed(byte[] utf8, int from, int to, BadValue why) {
+    text = utf8;
+    start = from;
+    end = to;
+    malformed = why;
+  }
+
+  /** Notes that the text up to the parser's place belongs to no later row. */
+  public void pass() {
+    end = position();
+  }
+
+  /** Where the last row ended. */
+  public int end() {
+    return end;
+  }
+
+  @Override
+  public void encode() throws IOException {
+    if (malformed != null) {
+      throw malformed;
+    }
+    start = end;
+    while (text[start] == ',' || isSpace(text[start])) {
+      start++;
+    }
+    try {
+      readWhole(columns);
+    } catch (BadValue bad) {
+      pass();
+      throw bad;
+    }
+    pass();
+  }
+
+  @Override
+  public byte[] original() {
+    int to = end;
+    while (to > start && isSpace(text[to - 1])) {
+      to--;
+    }
+    return Arrays.copyOfRange(text, start, to);
+  }
+
+  @Override
+  public void salvage(Cells cells) {
+    JsonParser outer = json;
+    int outerBase = base;
+    try (JsonParser again = UTF8_JSON.createParser(text, start, end - start)) {
+      json = again;
+      base = start;
+      boolean isObject = again.nextToken() == JsonToken.START_OBJECT;
+      while (isObject && again.nextFieldName() instanceof String name) {
+        int column = columns.indexOf(name);
+        JsonToken token = again.nextToken();
+        if (token == JsonToken.VALUE_NULL || column < 0 || (token.isNumeric() && isTorn())) {
+          again.skipChildren();
+        } else {
+          cells.offer(column, () -> unchecked(() -> readWhole(columns.children[column])));
+        }
+      }
+    } catch (IOException | UncheckedIOException _) {
+      // What came before the damage has been offered.
+    } finally {
+      json = outer;
+      base = outerBase;
+    }
+  }
+
+  /** Whether the number that was just read may lack its last digits. */
+  private boolean isTorn() {
+    int at = position();
+    return at >= end || !(text[at] == ',' || text[at] == '}' || isSpace(text[at]));
+  }
+
+  public static boolean isSpace(byte next) {
+    return next == ' ' || next == '\n' || next == '\r' || next == '\t';
+  }
+
+  /** Encodes the value at the parser, and reads to its end even if it does not fit. */
+  private void readWhole(Field field) throws IOException {
+    JsonParser in = requireNonNull(json);
+    int depth =
+        in.getParsingContext().getNestingDepth() - (in.currentToken().isStructStart() ? 1 : 0);
+    try {
+      parser.value(field, in);
+    } catch (BadValue bad) {
+      while (in.getParsingContext().getNestingDepth() > depth) {
+        in.nextToken();
+      }
+      throw bad;
+    }
+  }
+
+  private int position() {
+    return base + (int) requireNonNull(json).currentLocation().getByteOffset();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A map's key has a parser of its own.
+  private void takeUnknown(Field struct, JsonParser in) throws IOException {
+    String name = in.currentName();
+    if (in != json) {
+      throw BadValue.unknownColumn(struct, name);
+    } else if (in.nextToken() != JsonToken.VALUE_NULL) {
+      int from = base + (int) in.currentTokenLocation().getByteOffset();
+      in.skipChildren();
+      in.finishToken();
+      requireNonNull(unknown).found(struct, name, new Unknown(struct, name, from, position()));
+    }
+  }
+
+  private final class Unknown implements UnknownFields.Value {
+    private final Field struct;
+    private final String name;
+    private final int from;
+    private final int to;
+
+    Unknown(Field struct, String name, int from, int to) {
+      this.struct = struct;
+      this.name = name;
+      this.from = from;
+      this.to = to;
+    }
+
+    @Override
+    public void writeJson(Bytes out) {
+      out.put(text, from, to - from);
+    }
+
+    @Override
+    public void describe(BiConsumer<List<String>, Type> parts) {
+      if (declaredTypes != null) {
+        parts.accept(List.of(), declaredTypes.apply(struct, name));
+        return;
+      }
+      unchecked(
+          () -> {
+            try (JsonParser value = UTF8_JSON.createParser(text, from, to - from)) {
+              value.nextToken();
+              infer(value, new ArrayList<>(), parts);
+            }
+          });
+    }
+  }
+
+  private static void infer(
+      JsonParser value, List<String> path, BiConsumer<List<String>, Type> parts)
+      throws IOException {
+    switch (value.currentToken()) {
+      case VALUE_STRING -> parts.accept(path, Types.StringType.get());
+      case VALUE_TRUE, VALUE_FALSE -> parts.accept(path, Types.BooleanType.get());
+      case VALUE_NUMBER_FLOAT -> parts.accept(path, Types.DoubleType.get());
+      case VALUE_NUMBER_INT ->
+          parts.accept(
+              path,
+              value.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+                  ? Types.DecimalType.of(38, 0)
+                  : Types.LongType.get());
+      case START_ARRAY, START_OBJECT -> {
+        while (!value.nextToken().isStructEnd()) {
+          String step = UnknownFields.ELEMENT;
+          if (value.hasToken(JsonToken.FIELD_NAME)) {
+            step = value.currentName().equals(step) ? "" : value.currentName();
+            value.nextToken();
+          }
+          path.add(step);
+          infer(value, path, parts);
+          path.removeLast();
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private interface Reading {
+    void run() throws IOException;
+  }
+
+  private static void unchecked(Reading reading) {
+    try {
+      reading.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package dev.firth.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.iceberg.types.Types.NestedField.optional;
+import static org.apache.iceberg.types.Types.NestedField.required;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.rows.text.JsonRow;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConversionTest {
+  private static final RowSchema STRICT =
+      Layouts.of(
+          required(2, "seq", Types.LongType.get()),
+          optional(3, "ts", Types.TimestampType.withZone()),
+          optional(4, "speed", Types.DoubleType.get()),
+          optional(
+              5,
+              "stops",
+              Types.ListType.ofOptional(
+                  6, Types.StructType.of(optional(7, "name", Types.StringType.get())))));
+  private static final RowSchema RESCUING =
+      Layouts.with(STRICT, WriteRules.UNKNOWN_FIELDS, "rescue", WriteRules.BAD_ROWS, "rescue");
+  private static final RowSchema ADDING =
+      Layouts.with(STRICT, WriteRules.UNKNOWN_FIELDS, "add", WriteRules.MAX_COLUMNS, "10");
+
+  @Test
+  void aRefusalListsEveryBadRowAndNamesTheProperty() {
+    String body =
+        "{'key':'a','seq':1,'new':1}\n{'key':'a','seq':2}\n{'key':'a'}\n{'key':\n{'key':'a','seq':'x'}";
+
+    assertThatThrownBy(() -> read(STRICT, body))
+        .hasMessageContainingAll("Row 1, column 'new'", "4 rows are bad", "firth.unknown-fields")
+        .isInstanceOfSatisfying(
+            BadRows.class,
+            bad -> assertThat(bad.rows()).map(BadRows.Row::row).containsExactly(1, 3, 4, 5));
+  }
+
+  @Test
+  void unknownFieldsAreKeptExactlyByTheirPaths() {
+    Record row =
+        read(
+                RESCUING,
+                "{'z':1.10,'key':'a','nil':null,'stops':[{},{'eta':'\\u00e9','name':'n'}],'seq':1,'o':{'a': [1]}}")
+            .getFirst();
+
+    assertThat(row.getField("_rescued"))
+        .isEqualTo("{'o':{'a': [1]},'stops[1].eta':'\\u00e9','z':1.10}".replace('\'', '"'));
+    assertThat(row.getField("seq")).isEqualTo(1L);
+    assertThat(row.getField("_bad_reason")).isNull();
+  }
+
+  @Test
+  void aBadRowKeepsTheValuesThatFit() {
+    List<Record> rows =
+        read(RESCUING, "{'speed':'n/a','key':'a','seq':1}\r\n{'key':'b','speed':1.2\r\n 17\r\n");
+
+    assertThat(rows)
+        .map(
+            row ->
+                Stream.of("key", "seq", "speed", "_bad_reason")
+                    .map(row::getField)
+                    .toList()
+                    .toString())
+        .containsExactly(
+            "[a, 1, null, speed: expected double, but found the string 'n/a']",
+            "[b, 0, null, malformed JSON]",
+            "[writer, 0, null, expected an object, but found 17]");
+  }
+
+  @Test
+  void anArraysBadRowsHaveTheirOwnBytes() {
+    byte[] body = bytes("\uFEFF[ {'key':'é'} ,'x',{'key':'a','seq':1},\n[1] ]");
+
+    assertThat(Layouts.read(RESCUING, JsonRows.parse(RESCUING, body, false)))
+        .map(
+            row ->
+                row.getField("_bad_row") instanceof ByteBuffer kept
+                    ? UTF_8.decode(kept).toString()
+                    : "")
+        .containsExactly("{\"key\":\"é\"}", "\"x\"", "", "[1]");
+  }
+
+  @Test
+  void damageToSomeLinesCostsNoOtherLineAndNoByte() throws IOException {
+    Random random = new Random(1);
+    for (int round = 0; round < Mutations.ROUNDS / 10; round++) {
+      var body = new ByteArrayOutputStream();
+      List<Long> intact = new ArrayList<>();
+      List<byte[]> refused = new ArrayList<>();
+      for (long seq = 0; seq < 30; seq++) {
+        boolean damaged = random.nextInt(3) == 0;
+        byte[] line =
+            bytes(
+                "{'key':'%s','stops':[{'name':'é'}],'speed':1.5,'seq':%d}"
+                    .formatted(damaged ? "x" : "intact", seq));
+        line = damaged ? Mutations.of(line, random) : line;
+        if (!damaged) {
+          intact.add(seq);
+        } else if (isOneBadRow(line)) {
+          refused.add(line);
+        }
+        body.write(line);
+        body.write('\n');
+      }
+
+      List<Record> rows =
+          Layouts.read(RESCUING, JsonRows.parse(RESCUING, body.toByteArray(), true));
+
+      assertThat(rows)
+          .filteredOn(
+              row -> row.getField("key").equals("intact") && row.getField("_bad_row") == null)
+          .map(row -> row.getField("seq"))
+          .isEqualTo(intact);
+      assertThat(rows)
+          .map(row -> row.getField("_bad_row"))
+          .containsAll(refused.stream().map(ByteBuffer::wrap).toList());
+    }
+  }
+
+  private static boolean isOneBadRow(byte[] line) {
+    Conversion alone = new Conversion(RESCUING, "");
+    List<BucketRows> parts = alone.read(JsonRows.of(line, true));
+    return alone.badRows().size() == 1
+        && parts.getFirst().rowCount() == 1
+        && !JsonRow.isSpace(line[0])
+        && !JsonRow.isSpace(line[line.length - 1]);
+  }
+
+  @Test
+  void tooManyBadRowsRefuseTheWrite() {
+    assertThat(read(RESCUING, "1\n".repeat(Conversion.MOST_BAD_ROWS)))
+        .hasSize(Conversion.MOST_BAD_ROWS);
+    assertThatThrownBy(() -> read(RESCUING, "1\n".repeat(Conversion.MOST_BAD_ROWS + 1)))
+        .hasMessageContaining("More than 10000");
+  }
+
+  @Test
+  void newColumnsTakeTheirTypesFromAllRows() {
+    String body =
+        "{'key':'a','seq':1,'t':31,'none':[],'stops':[{'ok':true}]}\n{'key':'a','seq':2,'t':1.5,'o':{'l':[null,'x'],'n':1}}";
+
+    RowSchema wide = Layouts.widened(ADDING, JsonRows.of(bytes(body), true));
+
+    assertThat(
+            Stream.of("t", "none", "stops.ok", "o.l.element", "o.n")
+                .map(wide.schema()::findType)
+                .toList())
+        .hasToString("[double, null, boolean, string, long]");
+    assertThat(read(wide, body)).map(row -> row.getField("t")).containsExactly(31.0, 1.5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'SPEED':1",
+        "'_offset':1",
+        "'a.b':1",
+        "'':1",
+        "'a':1,'b':1,'c':{'d':1,'e':1,'f':1,'g':1}"
+      })
+  void someFieldsCannotBecomeColumns(String fields) {
+    byte[] body = bytes("{'key':'a','seq':1," + fields + "}");
+
+    assertThat(Layouts.widened(ADDING, JsonRows.of(body, true))).isSameAs(ADDING);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          s  | refuse   | 1799402400.123                   | 2027-01-08T10:00:00.123Z
+          ms | refuse   | '1799402400123'                  | 2027-01-08T10:00:00.123Z
+          ns | truncate | 1799402400123456789              | 2027-01-08T10:00:00.123456Z
+          ns | truncate | -1                               | 1969-12-31T23:59:59.999999Z
+          -  | truncate | '2027-01-08T10:00:00.123456789Z' | 2027-01-08T10:00:00.123456Z
+          -  | refuse   | '2027-01-08T10:00:00.123456789Z' | firth.time.nanos=truncate
+          ns | refuse   | 1799402400123456789              | firth.time.nanos=truncate
+          -  | refuse   | 1799402400                       | firth.time.epoch-unit
+          s  | refuse   | 1799402400123                    | not in the years
+          s  | truncate | 1e-999999999                     | does not fit
+          s  | truncate | NaN                              | does not fit
+          """)
+  void timesFollowTheTablesRules(String unit, String nanos, String value, String expected) {
+    RowSchema schema = Layouts.with(STRICT, WriteRules.EPOCH_UNIT, unit, WriteRules.NANOS, nanos);
+    String body = "{'key':'a','seq':1,'ts':" + value + "}";
+
+    if (expected.endsWith("Z")) {
+      assertThat(read(schema, body).getFirst().getField("ts")).hasToString(expected);
+    } else {
+      assertThatThrownBy(() -> read(schema, body)).hasMessageContaining(expected);
+    }
+  }
+
+  @Test
+  void everyTableTakesQuotedLongsAndBareInfinities() {
+    Record row =
+        read(STRICT, "{'key':'a','seq':'-9223372036854775808','speed':-Infinity}").getFirst();
+
+    assertThat(row.getField("seq")).isEqualTo(Long.MIN_VALUE);
+    assertThat(row.getField("speed")).isEqualTo(Double.NEGATIVE_INFINITY);
+    assertThatThrownBy(() -> read(STRICT, "{'key':'a','seq':'007'}")).isInstanceOf(BadRows.class);
+  }
+
+  private static List<Record> read(RowSchema schema, String lines) {
+    return Layouts.read(
+        schema, new Conversion(schema, "writer:1").read(JsonRows.of(bytes(lines), true)));
+  }
+
+  private static byte[] bytes(String json) {
+    return json.replace('\'', '"').getBytes(UTF_8);
+  }
+}

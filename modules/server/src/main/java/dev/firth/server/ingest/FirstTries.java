@@ -1,0 +1,172 @@
+package dev.firth.server.ingest;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.rows.Conversion;
+import dev.firth.rows.RowSchema;
+import dev.firth.rows.StreamLayout;
+import dev.firth.rows.WriteRules;
+import dev.firth.server.net.Refusals;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Basis;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Place;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.apache.commons.codec.digest.DigestUtils;
+
+/**
+ * Recognises a retry that the table would now turn into other rows than it did at first, or refuse.
+ * A field that was rescued may have become a column, for example, or a bad row may now fit. The
+ * owner says which schema the first try had, and the retry is converted to that schema again, under
+ * each of the rules that the table has had. Its methods are called on the I/O thread that they
+ * take.
+ */
+public final class FirstTries {
+  /** The rows of a question must differ from the first try's, which may be one empty row. */
+  private static final int EMPTY_ROWS = 7;
+
+  private static final List<ErrorCode> IN_DOUBT =
+      List.of(ErrorCode.ID_REUSED, ErrorCode.CONFLICT, ErrorCode.INVALID, ErrorCode.TOO_LARGE);
+
+  private final Intake intake;
+
+  FirstTries(Intake intake) {
+    this.intake = intake;
+  }
+
+  /** Whether a write must be kept until its answer, for {@link #reconsider}. */
+  public static boolean mayBeNeeded(Target target) {
+    return target.table().layout().rules().everConverted();
+  }
+
+  /** The receipt itself, unless it refuses what is a retry, or might be. The future never fails. */
+  public CompletableFuture<Receipt> reconsider(
+      Receipt receipt, Target target, Sent sent, Executor io) {
+    if (receipt.error() == null
+        || !sent.id().given()
+        || !mayBeNeeded(target)
+        || IN_DOUBT.stream().noneMatch(receipt::isRefused)) {
+      return completedFuture(receipt);
+    }
+    CompletableFuture<Receipt> verdict =
+        (receipt.firstSchemaId() == Answer.Refusal.NO_SCHEMA
+                ? schemaOf(sent.id(), target, io)
+                : completedFuture(receipt.firstSchemaId()))
+            .thenCompose(
+                schemaId ->
+                    schemaId == Answer.Refusal.NO_SCHEMA
+                        ? completedFuture(receipt)
+                        : intake
+                            .targets()
+                            .find(target.table().ref(), _ -> false)
+                            .thenComposeAsync(
+                                fresh ->
+                                    new Search(readings(fresh, schemaId), sent, receipt, io).next(),
+                                io))
+            .exceptionally(error -> Receipt.refused(receipt.id(), Refusals.of(error)));
+    return intake.holding(Receipt.BAD_ROW_BYTES * receipt.badRows().size(), verdict);
+  }
+
+  /**
+   * The schema of the write that has used an ID, or {@link Answer.Refusal#NO_SCHEMA}. It asks by
+   * having empty rows compared, which writes nothing.
+   */
+  CompletableFuture<Integer> schemaOf(WriteId id, Target target, Executor io) {
+    if (!id.given()) {
+      return completedFuture(Answer.Refusal.NO_SCHEMA);
+    }
+    ByteBuffer rows = Conversion.emptyRows(target.schema(), EMPTY_ROWS);
+    Write question =
+        new Write(target, id.text(), Write.SPREAD, EMPTY_ROWS, rows, Basis.Claim.REPEAT, List.of());
+    return intake
+        .submit(question.share(Place.ALONE), io)
+        .thenApply(
+            answer -> {
+              if (!(answer instanceof Answer.Refusal refusal)) {
+                return Answer.Refusal.NO_SCHEMA;
+              } else if (refusal.code().retry() && refusal.code() != ErrorCode.STALE_REVISION) {
+                throw new FirthException(refusal.code(), refusal.message());
+              }
+              return refusal.firstSchemaId();
+            });
+  }
+
+  /** The ways in which the table may have read a write while it had the schema. */
+  private static Iterator<Supplier<Target>> readings(Target table, int schemaId) {
+    StreamLayout layout = table.table().layout();
+    List<Integer> specs = new ArrayList<>(table.compiled().otherSpecs());
+    specs.addFirst(layout.spec().specId());
+    // A name that a column has got since then was an unknown field.
+    List<StreamLayout> namings =
+        schemaId == Collections.max(layout.schemas().keySet())
+            ? List.of(layout)
+            : List.of(layout.upTo(schemaId), layout);
+    List<Supplier<Target>> readings = new ArrayList<>();
+    for (int specId : specs) {
+      for (StreamLayout naming : namings) {
+        for (WriteRules rules : layout.rules().history()) {
+          readings.add(
+              () ->
+                  new Target(
+                      table.table(),
+                      RowSchema.of(naming.in(specId).with(rules), schemaId),
+                      table.compiled()));
+        }
+      }
+    }
+    return readings.iterator();
+  }
+
+  /** Has each distinct reading of one write compared with its first try. */
+  private final class Search {
+    private final Iterator<Supplier<Target>> readings;
+    private final Sent sent;
+    private final Receipt refusal;
+    private final Executor io;
+    private final Set<String> compared = new HashSet<>();
+
+    Search(Iterator<Supplier<Target>> readings, Sent sent, Receipt refusal, Executor io) {
+      this.readings = readings;
+      this.sent = sent;
+      this.refusal = refusal;
+      this.io = io;
+    }
+
+    CompletableFuture<Receipt> next() {
+      if (!readings.hasNext()) {
+        return completedFuture(refusal);
+      }
+      Supplier<Target> reading = readings.next();
+      return intake
+          .convert(sent.bytes(), () -> convert(reading.get()), io)
+          .thenCompose(write -> intake.submit(write.share(Place.ALONE), write.badRows(), io))
+          .exceptionally(error -> Receipt.refused(refusal.id(), Refusals.of(error)))
+          .thenComposeAsync(
+              receipt ->
+                  receipt.error() == null || receipt.asksForRetry()
+                      ? completedFuture(receipt)
+                      : next(),
+              io);
+    }
+
+    private Write convert(Target reading) {
+      Write write = sent.convert(reading);
+      byte[] digest = DigestUtils.digest(DigestUtils.getSha256Digest(), write.rows().duplicate());
+      if (write.isEmpty() || !compared.add(HexFormat.of().formatHex(digest))) {
+        throw new FirthException(ErrorCode.ID_REUSED, "These are not the first try's rows");
+      }
+      return write.asRepeat();
+    }
+  }
+}
