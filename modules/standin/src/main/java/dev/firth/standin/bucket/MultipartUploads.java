@@ -91,6 +91,7 @@ public final class MultipartUploads {
     long previousBytes = MIN_PART_BYTES;
     long bytes = 0;
     long zeros = 0;
+    byte[] inline = {};
     for (Part part : parts) {
       Entry stored = batch.get(id.folder() + part.number());
       if (stored == null || !Condition.matches(part.etag(), stored)) {
@@ -105,6 +106,7 @@ public final class MultipartUploads {
       if (stored.hollowBytes() > 0 && bytes > zeros) {
         throw S3Error.notImplemented("an object that is hollow after its start");
       }
+      inline = stored.hollowBytes() > 0 ? stored.inline() : inline;
       files.addAll(stored.files());
       zeros += stored.hollowBytes();
       previousBytes = stored.size();
@@ -115,7 +117,7 @@ public final class MultipartUploads {
         List.copyOf(files),
         etag,
         System.currentTimeMillis(),
-        Entry.withHollowBytes(headers, zeros));
+        Entry.withInline(Entry.withHollowBytes(headers, zeros), inline));
   }
 
   private static Entry marker(Batch batch, Id id) {

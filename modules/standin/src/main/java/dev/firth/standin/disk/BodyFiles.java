@@ -102,7 +102,7 @@ final class BodyFiles {
   }
 
   Upload upload(long size) throws IOException {
-    return new Upload(this, size, blocking);
+    return new FileUpload(this, size, blocking);
   }
 
   /** A file for the start of this many bytes: a slab while they half fill one, or else for all. */

@@ -128,6 +128,13 @@ public final class Disk implements AutoCloseable {
     return bodies.reserve(bytes);
   }
 
+  /** For a body after so many zeros. A test may put millions of hollow objects. */
+  public Upload upload(long zeros, long size) {
+    return zeros > 0 && size <= InlineUpload.MAX_BYTES
+        ? new InlineUpload((int) size)
+        : upload(size);
+  }
+
   public Upload upload(long size) {
     try {
       return bodies.upload(size);

@@ -80,7 +80,7 @@ public final class Copies {
     CompletableFuture<Void> due =
         new CompletableFuture<Void>()
             .completeOnTimeout(null, throttle.copyMs(range.length()), TimeUnit.MILLISECONDS);
-    Upload upload = disk.upload(range.length() - zeros);
+    Upload upload = disk.upload(zeros, range.length() - zeros);
     try {
       for (long done = zeros; done < range.length(); done += PIECE_BYTES) {
         Piece piece =

@@ -73,6 +73,10 @@ record Download(Entry entry, long offset, long length) {
     for (long left = zeros(); left > 0; left -= ZEROS.capacity()) {
       last = channel.write(ZEROS.slice(0, (int) Math.min(left, ZEROS.capacity())));
     }
+    ByteBuf inline = inline();
+    if (inline.isReadable()) {
+      last = channel.write(inline);
+    }
     for (Span span : spans()) {
       last = channel.write(piece(channel, span.file(), span.from(), span.count()));
     }
@@ -82,6 +86,7 @@ record Download(Entry entry, long offset, long length) {
   byte[] bytes() throws IOException {
     ByteBuf all =
         Unpooled.wrappedBuffer(new byte[Math.toIntExact(length)]).writerIndex((int) zeros());
+    all.writeBytes(inline());
     for (Span span : spans()) {
       read(span, all);
     }
@@ -93,9 +98,16 @@ record Download(Entry entry, long offset, long length) {
     return Math.clamp(entry.hollowBytes() - offset, 0, length);
   }
 
+  private ByteBuf inline() {
+    byte[] all = entry.inline();
+    int from = Math.clamp(offset - entry.hollowBytes(), 0, all.length);
+    int to = Math.clamp(offset + length - entry.hollowBytes(), from, all.length);
+    return Unpooled.wrappedBuffer(all, from, to - from);
+  }
+
   private List<Span> spans() {
     List<Span> spans = new ArrayList<>();
-    long start = entry.hollowBytes();
+    long start = entry.hollowBytes() + entry.inline().length;
     for (BodyFile file : entry.files()) {
       long from = Math.max(offset - start, 0);
       long count = Math.min(offset + length - start, file.size()) - from;
