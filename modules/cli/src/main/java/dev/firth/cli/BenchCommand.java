@@ -96,7 +96,7 @@ final class BenchCommand implements Callable<Integer> {
       description = "Where shards meet: an unused s3://BUCKET/PREFIX, or a shared folder.")
   @Nullable String meet;
 
-  @Mixin WorkerAccess cluster = new WorkerAccess();
+  @Mixin ClusterOptions cluster = new ClusterOptions();
   @Mixin Output output = new Output();
 
   @Override
