@@ -238,6 +238,7 @@ paths:
                 type: object
                 properties:
                   imports: { type: array, items: { $ref: "#/components/schemas/Import" } }
+                  more: { type: boolean, description: Whether the limit left some out }
         default: { $ref: "#/components/responses/Error" }
 
   /api/imports/{id}:
@@ -264,6 +265,7 @@ paths:
                 replace: { type: string, enum: [table, partitions], description: The rows that it takes the place of }
                 fingerprint: { type: string, description: Names the exact rows so that a repeat is refused }
                 inputs: { type: array, items: {}, description: Any JSON for the worker of each part }
+                input_pages: { type: array, items: { type: string }, description: "In the place of inputs, the names of their pages in order" }
                 options: { description: Any JSON for all workers }
       responses:
         "200": { $ref: "#/components/responses/Import" }
@@ -279,9 +281,29 @@ paths:
     parameters: [$ref: "#/components/parameters/Import"]
     get:
       operationId: importInputs
-      summary: The inputs that the plan pinned
+      summary: One page of the inputs that the plan pinned
+      parameters:
+        - { name: page, in: query, schema: { type: integer }, description: From 0. Needed if there are several. }
       responses:
-        "200": { description: "An object whose field inputs is the plan's list, or null" }
+        "200": { description: "An object with the page's inputs (or null), the number of pages, and a digest that changes if the inputs are amended" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/imports/{table}/input-pages:
+    parameters: [$ref: "#/components/parameters/Table"]
+    post:
+      operationId: putInputPage
+      summary: Stores the inputs of some consecutive parts, ahead of their plan or amendment
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [inputs]
+              properties:
+                inputs: { type: array, items: {}, minItems: 1 }
+      responses:
+        "200": { description: An object whose field page is the name for input_pages }
         default: { $ref: "#/components/responses/Error" }
 
   /api/imports/{id}/amend:
@@ -297,6 +319,7 @@ paths:
               type: object
               properties:
                 inputs: { type: array, items: {}, description: "One value for each part, as in a plan" }
+                input_pages: { type: array, items: { type: string }, description: As in a plan }
                 max_bad_rows: { type: integer, format: int64 }
       responses:
         "200": { $ref: "#/components/responses/Import" }

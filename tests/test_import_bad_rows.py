@@ -5,7 +5,9 @@ from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
+import firth
 from dev_cluster import DevCluster
 
 
@@ -46,3 +48,27 @@ def test_a_mended_input_is_resumed(cluster: DevCluster, table: str, tmp_path: Pa
     assert sorted(cluster.read(table, 18)["n"].to_pylist()) == list(range(18))
     assert "nothing is added" in cluster.firth(*job).stderr
     assert "no new files" in cluster.firth(*job, "--new-files").stdout
+
+
+def test_python_amends_a_plan_and_sets_rows_aside(cluster: DevCluster, table: str) -> None:
+    schema = pa.schema([("n", pa.int64())])
+    torn = firth.BadRow("/mended", 2, "it is torn", "2,")
+    with firth.Client(cluster.url) as client:
+        night = client.bulk_import(table)
+        night.plan(table, ["/a", "/b"], schema)
+        assert night.write(0, pa.table({"n": [0]}), cluster.filesystem())
+        with pytest.raises(firth.FirthError, match="Part 0"):
+            night.amend(["/mended", "/b"])
+
+        night.amend(["/a", "/mended"])
+        attempt = night.attempt(1)
+        assert (attempt.input, attempt.max_bad_rows) == ("/mended", 0)
+        assert night.write(attempt, pa.table({"n": [1]}), cluster.filesystem(), bad_rows=[torn])
+        with pytest.raises(firth.FirthError, match="max_bad_rows"):
+            night.commit()
+
+        night.amend(max_bad_rows=1)
+        assert night.attempt(1).max_bad_rows == 1
+        assert night.commit().bad_rows == 1
+        assert list(night.bad_rows()) == [torn]
+    assert sorted(cluster.read(table, 2)["n"].to_pylist()) == [0, 1]

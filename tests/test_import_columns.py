@@ -131,6 +131,17 @@ def test_nanoseconds_are_cut_or_kept(
     assert cut.to_pylist() == [[n // 1000 for n in nanos]]
 
 
+def test_a_table_may_ask_for_nanoseconds_to_be_cut(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    (tmp_path / "a.csv").write_text("t\n1970-01-01T00:00:00.000001999Z\n")
+    cluster.firth("import", table, str(tmp_path), "--set=firth.time.nanos=truncate")
+    pq.write_table(pa.table({"t": pa.array([2_999], pa.timestamp("ns", "UTC"))}), tmp_path / "b")
+    cluster.firth("import", table, str(tmp_path), "--new-files")
+
+    assert sorted(cluster.read(table, 2)["t"].cast(pa.int64()).to_pylist()) == [1, 2]
+
+
 def test_python_loses_no_index(cluster: DevCluster, table: str) -> None:
     frame = pd.DataFrame({"k": ["a", "b"], "n": [5, 7]})
     lossy = [

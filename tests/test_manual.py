@@ -15,6 +15,7 @@ from spark import java_home, spark_session
 PAGES = {
     "quick-start.md": ("fleet.events", 3),
     "writing.md": ("depot.trips", 108),
+    "nightly-import.md": ("nightly.trips", 5),
     "reading.md": ("depot.batteries", 3),
 }
 

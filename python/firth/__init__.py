@@ -7,12 +7,13 @@ with firth.Client("http://127.0.0.1:8471") as client:
 
 from firth._client import Client
 from firth._errors import FirthError
-from firth._imports import Attempt, BulkImport, ImportStatus
+from firth._imports import Attempt, BadRow, BulkImport, ImportStatus
 from firth._receipt import Part, Receipt
 from firth._writer import Writer
 
 __all__ = [
     "Attempt",
+    "BadRow",
     "BulkImport",
     "Client",
     "FirthError",

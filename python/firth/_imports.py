@@ -1,7 +1,8 @@
 import contextlib
+import json
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import asdict, dataclass, field
 from typing import Any, Literal
 
 import pyarrow as pa
@@ -23,6 +24,7 @@ _REPORT_WAIT_S = 10
 # A commit's work grows with the files that the table has had, and with those that it replaces.
 _COMMIT_TIMEOUT_S = 60
 _FILES_ASKED_AT_ONCE = 50_000
+_PAGE_BYTES = 4 << 20
 _ROW_GROUP_BYTES = 64 << 20
 _FILE_BYTES = 512 << 20
 
@@ -59,6 +61,18 @@ class Attempt:
     input: Any
     # Tells an amended input from the plan's. The report gives it back.
     input_checksum: int | None = None
+    # How many rows the whole import may set aside.
+    max_bad_rows: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class BadRow:
+    """A row that a worker left out, and why. Lines count from 1."""
+
+    file: str
+    line: int
+    reason: str
+    text: str
 
 
 class BulkImport:
@@ -79,6 +93,7 @@ class BulkImport:
         append: bool | None = None,
         new_files: bool = False,
         replace: Literal["table", "partitions"] | None = None,
+        fingerprint: str | None = None,
     ) -> ImportStatus:
         """Opens the import, or resumes it. With a schema, its commit creates the table.
 
@@ -90,19 +105,39 @@ class BulkImport:
         - `new_files` adds to any table, but only files that it has not had. See `Client.new_files`.
           The parts must name them, and a relative path does not.
         - `replace` takes the place of the table's rows, or of the partitions that have new ones.
+
+        A `fingerprint` names rows that come from no files. The table remembers it as one more file.
         """
         body = {
             "table": table,
             "parts": parts if isinstance(parts, int) else len(parts),
-            "inputs": None if isinstance(parts, int) else list(parts),
+            **({} if isinstance(parts, int) else self._inputs(table, parts)),
             "schema": None if schema is None else to_iceberg(schema),
             "properties": None if properties is None else dict(properties),
             "expected_rows": expected_rows,
             "append": append,
             "new_files": new_files or None,
             "replace": replace,
+            "fingerprint": fingerprint,
         }
-        return _status(self._call("PUT", "", {k: v for k, v in body.items() if v is not None}))
+        return self._send_plan("PUT", "", body)
+
+    def amend(
+        self, inputs: Sequence[Any] | None = None, *, max_bad_rows: int | None = None
+    ) -> ImportStatus:
+        """Changes an open import, which keeps the parts that it has.
+
+        `inputs` has a value for each part, and only those of missing parts may differ.
+        `max_bad_rows` is how many rows all the parts together may set aside, at first none.
+        """
+        body = {} if inputs is None else self._inputs(self._call("GET", "")["table"], inputs)
+        return self._send_plan("POST", "/amend", body | {"max_bad_rows": max_bad_rows})
+
+    def bad_rows(self) -> Iterator[BadRow]:
+        """The rows that were set aside by the attempts that won, in the order of their parts."""
+        for part in self._call("GET", "").get("parts_with_bad_rows", []):
+            for row in self._call("GET", f"/parts/{part}/bad-rows")["rows"]:
+                yield BadRow(row["file"], row["line"], row["reason"], row["text"])
 
     def status(self) -> ImportStatus:
         return _status(self._call("GET", ""))
@@ -115,6 +150,7 @@ class BulkImport:
             answer["location"],
             answer.get("input"),
             answer.get("input_checksum"),
+            answer.get("max_bad_rows", 0),
         )
 
     def write(
@@ -124,12 +160,14 @@ class BulkImport:
         filesystem: pyarrow.fs.FileSystem | None = None,
         *,
         expected_rows: int | None = None,
+        bad_rows: Sequence[BadRow] = (),
     ) -> bool:
         """Writes all of a part's rows to the store as Parquet, and does what `report` does.
 
         `data` is a table or frame, or an iterable of them that need not fit in memory. Without a
         filesystem, the store is reached with the standard AWS credential chain. False means that
-        the part has been won by another call, and nothing of this one is imported.
+        the part has been won by another call, and nothing of this one is imported. `bad_rows` is
+        read after `data`, so a generator may add to the list as it goes.
         """
         attempt = self.attempt(attempt) if isinstance(attempt, int) else attempt
         status = self._call("GET", "")
@@ -153,7 +191,9 @@ class BulkImport:
                 store,
                 lambda file: self.hand_in(attempt, [file], check_pages=False, wait=False),
             )
-            won = self.report(attempt, files, expected_rows=expected_rows, check_pages=False)
+            won = self.report(
+                attempt, files, expected_rows=expected_rows, check_pages=False, bad_rows=bad_rows
+            )
         except BaseException as error:
             # An earlier call with this attempt may have won meanwhile.
             conflict = isinstance(error, FirthError) and error.code == "conflict"
@@ -174,6 +214,7 @@ class BulkImport:
         *,
         expected_rows: int | None = None,
         check_pages: bool = True,
+        bad_rows: Sequence[BadRow] = (),
     ) -> bool:
         """Reports the Parquet files that hold the part. False means that another attempt won.
 
@@ -181,13 +222,24 @@ class BulkImport:
         missing. Take it from the source, so that an input which ends early cannot pass for whole.
         Without `check_pages`, you vouch that the pages can be decoded and no bounds hide a NaN.
         It waits for as long as nodes are at work on the files.
+
+        `bad_rows` are those that the files leave out. The commit needs `amend` to allow them.
         """
+        if bad_rows:
+            aside = {"attempt": attempt.id, "rows": [asdict(row) for row in bad_rows]}
+            try:
+                self._call("PUT", f"/parts/{attempt.part}/bad-rows", aside)
+            except FirthError as error:
+                # The import is closed. The report tells whether this attempt had won by then.
+                if error.code != "conflict":
+                    raise
         body = {
             "attempt": attempt.id,
             "files": list(files),
             "expected_rows": expected_rows,
             "check_pages": check_pages,
             "input_checksum": attempt.input_checksum,
+            "bad_rows": len(bad_rows),
         }
         return bool(self._await("PUT", f"/parts/{attempt.part}", body)["accepted"])
 
@@ -249,6 +301,21 @@ class BulkImport:
                     raise
         return False
 
+    def _inputs(self, table: str, inputs: Sequence[Any]) -> dict[str, Any]:
+        """A request's field for them. Those too long for one request are sent ahead, in pages."""
+        pages = _pages(inputs)
+        if len(pages) < 2:
+            return {"inputs": list(inputs)}
+        path = f"/api/imports/{segment(table)}/input-pages"
+        answers = [self._cluster.call("POST", path, {"inputs": page}, _TIMEOUT_S) for page in pages]
+        return {"input_pages": [answer["page"] for answer in answers]}
+
+    def _send_plan(self, method: str, below: str, body: Mapping[str, Any]) -> ImportStatus:
+        given = {name: value for name, value in body.items() if value is not None}
+        # A node reads all the pages that a request names.
+        timeout_s = _TIMEOUT_S + len(given.get("input_pages", []))
+        return _status(self._cluster.call(method, self._path + below, given, timeout_s))
+
     def _call(self, method: str, below: str, body: object = None) -> Any:
         return self._cluster.call(method, self._path + below, body, _TIMEOUT_S)
 
@@ -274,6 +341,19 @@ class BulkImport:
         return pyarrow.fs.S3FileSystem(
             endpoint_override=settings.get("s3.endpoint"), region=settings["s3.region"]
         )
+
+
+def _pages(inputs: Sequence[Any]) -> list[list[Any]]:
+    pages: list[list[Any]] = []
+    room = 0
+    for value in inputs:
+        size = len(json.dumps(value)) + 2
+        if size > room:
+            pages.append([])
+            room = _PAGE_BYTES
+        pages[-1].append(value)
+        room -= size
+    return pages
 
 
 def _is_won(part: int, status: Any) -> bool:

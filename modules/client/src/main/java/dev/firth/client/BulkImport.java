@@ -1,7 +1,11 @@
 package dev.firth.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.wire.BadRow;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +61,8 @@ public final class BulkImport {
 
   /** Opens the import, or resumes it. Fails with CONFLICT if the ID has another plan. */
   public ImportStatus plan(ImportPlan plan) {
-    return new ImportStatus(call("PUT", "", plan.body()));
+    JsonNode body = InputPages.sendAhead(api, plan.body().path("table")::asText, plan.body());
+    return new ImportStatus(api.call("PUT", path, body, timeoutOf(body)));
   }
 
   public ImportStatus status() {
@@ -66,12 +71,24 @@ public final class BulkImport {
 
   /** The array that {@link ImportPlan#withInputs} pinned, or a JSON null. */
   public JsonNode inputs() {
-    return call("GET", "/inputs", null).path("inputs");
+    JsonNode first = call("GET", "/inputs?page=0", null);
+    for (int page = 1; page < first.path("pages").asInt(); page++) {
+      JsonNode next = call("GET", "/inputs?page=" + page, null);
+      if (!next.path("digest").equals(first.path("digest"))) {
+        throw new FirthException(
+            ErrorCode.UNAVAILABLE, "The inputs were amended while they were read. Ask again");
+      }
+      first.withArrayProperty("inputs").addAll(next.withArrayProperty("inputs"));
+    }
+    return first.path("inputs");
   }
 
   /** Pins other inputs, one for each part. Fails with CONFLICT if that of a won part differs. */
   public ImportStatus amendInputs(List<? extends JsonNode> inputs) {
-    return new ImportStatus(call("POST", "/amend", Map.of("inputs", inputs)));
+    ObjectNode whole = JsonNodeFactory.instance.objectNode();
+    whole.putArray("inputs").addAll(inputs);
+    JsonNode body = InputPages.sendAhead(api, () -> status().table(), whole);
+    return new ImportStatus(api.call("POST", path + "/amend", body, timeoutOf(body)));
   }
 
   /** Lets the import commit with up to so many rows set aside, in all its parts together. */
@@ -192,6 +209,11 @@ public final class BulkImport {
   /** Fails with CONFLICT if the import has committed. */
   public ImportStatus abort() {
     return new ImportStatus(call("POST", "/abort", null));
+  }
+
+  /** A node reads all the pages that a request names. */
+  private static Duration timeoutOf(JsonNode body) {
+    return TIMEOUT.plusSeconds(body.path("input_pages").size());
   }
 
   private ImportStatus commitWith(String query) {

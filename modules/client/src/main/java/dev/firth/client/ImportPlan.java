@@ -95,7 +95,7 @@ public final class ImportPlan {
     return with("options", options);
   }
 
-  JsonNode body() {
+  ObjectNode body() {
     return body;
   }
 

@@ -1,6 +1,9 @@
 package dev.firth.importer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.firth.client.BulkImport;
 import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Range;
@@ -80,9 +83,12 @@ final class PinnedFiles {
     return new PinnedFiles(moved.reversed());
   }
 
-  /** As a plan's inputs. */
+  /** As a plan's inputs, in text: as trees, a million files would take a gigabyte. */
   List<JsonNode> json() {
-    return parts.stream().map(Json.MAPPER::<JsonNode>valueToTree).toList();
+    return parts.stream()
+        .map(part -> new RawValue(new String(Json.write(part), UTF_8)))
+        .<JsonNode>map(Json.MAPPER.getNodeFactory()::rawValueNode)
+        .toList();
   }
 
   private static Range moved(Range range, InputFile now, boolean last) {

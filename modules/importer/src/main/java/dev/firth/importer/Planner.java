@@ -44,6 +44,7 @@ import org.apache.iceberg.SchemaParser;
 public final class Planner {
   private static final int DIGEST_CHARS = 12;
   private static final int NAME_CHARS = 80;
+  private static final String NANOS_PROPERTY = "firth.time.nanos";
 
   private final FirthClient client;
   private final Inputs inputs;
@@ -168,12 +169,21 @@ public final class Planner {
     long bytes = files.stream().mapToLong(InputFile::size).sum();
     Optional<Schema> existing =
         unlessMissing(() -> SchemaParser.fromJson(client.catalog().schema(job.table())));
+    JsonNode properties =
+        existing.isPresent()
+            ? metadata(client, job.table()).path("properties")
+            : Json.MAPPER.valueToTree(job.properties());
+    ReadOptions given = job.read().underNanosProperty(properties.path(NANOS_PROPERTY).asText());
     Readers readers =
-        new Readers(inputs, job.read(), _ -> {})
+        new Readers(inputs, given, _ -> {})
             .settingAside(new BadRows(requireNonNullElse(job.maxBadRows(), 0L)));
     Target target = target(job, existing, files, count, readers);
     readers.unusedSkips().forEach(notes);
-    ReadOptions read = target.inferred() ? job.read().forInferredColumns() : job.read();
+    boolean inferred =
+        existing.isPresent()
+            ? properties.path(ImportTables.INFERRED_PROPERTY).asBoolean()
+            : target.infers();
+    ReadOptions read = inferred ? given.forInferredColumns() : given;
     JobOptions options =
         new JobOptions(
             JobOptions.FORMAT,
@@ -212,7 +222,7 @@ public final class Planner {
     }
   }
 
-  private record Target(ImportPlan plan, Units units, boolean inferred) {}
+  private record Target(ImportPlan plan, Units units, boolean infers) {}
 
   private Target target(
       Job job, Optional<Schema> existing, List<InputFile> files, int parts, Readers readers)
@@ -230,7 +240,7 @@ public final class Planner {
       return new Target(
           job.load().state(into, table.takesStreams()),
           Units.of(existing.get(), files, readers),
-          wasInferred(job.table()));
+          false);
     }
     Schema schema =
         job.schema() == null
@@ -257,13 +267,6 @@ public final class Planner {
             .withProperties(properties),
         units,
         inferred);
-  }
-
-  private boolean wasInferred(String table) {
-    return metadata(client, table)
-        .path("properties")
-        .path(ImportTables.INFERRED_PROPERTY)
-        .asBoolean();
   }
 
   static JsonNode metadata(FirthClient client, String table) {

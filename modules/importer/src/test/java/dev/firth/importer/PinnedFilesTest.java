@@ -25,7 +25,7 @@ class PinnedFilesTest {
     long covered = 0;
     PinnedFiles shrunk = pinned.with(List.of(new InputFile("/a", 150, 3, null)));
     for (JsonNode part : shrunk.with(pinned.changed(List.of(after))).json()) {
-      Range range = Json.MAPPER.convertValue(part.get(0), Range.class);
+      Range range = Json.read(Json.write(part), Range[].class)[0];
       assertThat(range.file()).isEqualTo(after);
       assertThat(range.start()).isEqualTo(covered).isLessThanOrEqualTo(range.end());
       covered = range.end();

@@ -20,36 +20,34 @@ final class Amendments {
   private static final String AMENDMENTS = "imports/amendments/";
 
   /** What a caller wants changed. What is null stays as it is. */
-  record Change(PinnedInputs.@Nullable Encoded inputs, @Nullable Long maxBadRows) {}
+  record Change(@Nullable GivenInputs inputs, @Nullable Long maxBadRows) {}
 
-  private record Body(JsonNode inputs, @Nullable Long maxBadRows) {}
+  private record Body(JsonNode inputs, JsonNode inputPages, @Nullable Long maxBadRows) {}
 
   private final Storage storage;
-  private final Records records;
+  private final InputPages pages;
 
   /** All of a job's workers ask at once. */
   private final SharedReads<String, Amendment> reads;
 
-  Amendments(Storage storage, Records records) {
+  Amendments(Storage storage, InputPages pages) {
     this.storage = storage;
-    this.records = records;
+    this.pages = pages;
     this.reads =
         new SharedReads<>(nonce -> storage.find(AMENDMENTS + nonce).thenApply(Amendments::orNone));
   }
 
   static Change parse(Plan plan, byte[] bytes) {
     Body body = ImportsApi.strictly(Json.readRequest(bytes, ObjectNode.class), Body.class);
+    GivenInputs inputs = GivenInputs.parse(body.inputs(), body.inputPages());
     if (body.maxBadRows() != null && body.maxBadRows() < 0) {
       throw new FirthException(ErrorCode.INVALID, "'max_bad_rows' cannot be negative");
-    } else if (body.inputs() == null || body.inputs().isNull()) {
-      return new Change(null, body.maxBadRows());
-    } else if (plan.inputs() == null || plan.inputs().checksums() == null) {
+    } else if (inputs != null && (plan.inputs() == null || plan.inputs().checksums() == null)) {
       throw new FirthException(
           ErrorCode.CONFLICT,
           "The plan of import " + plan.id() + " has no inputs that can be amended");
     }
-    return new Change(
-        PinnedInputs.encode(body.inputs(), plan.request().parts()), body.maxBadRows());
+    return new Change(inputs, body.maxBadRows());
   }
 
   CompletableFuture<Amendment> read(Plan plan) {
@@ -58,8 +56,17 @@ final class Amendments {
 
   /** Refuses another input for a part that has been won. */
   CompletableFuture<Void> apply(Progress progress, Change change) {
+    return change.inputs() == null
+        ? apply(progress, change, null)
+        : pages
+            .pin(change.inputs(), progress.plan().request())
+            .thenCompose(pinned -> apply(progress, change, pinned));
+  }
+
+  private CompletableFuture<Void> apply(
+      Progress progress, Change change, @Nullable PinnedInputs pinned) {
     String key = AMENDMENTS + progress.plan().nonce();
-    PinnedInputs.Encoded inputs = change.inputs();
+    GivenInputs inputs = change.inputs();
     return storage
         .find(key)
         .thenCompose(
@@ -68,7 +75,7 @@ final class Amendments {
               Amendment after =
                   new Amendment(
                       Versioned.FORMAT,
-                      inputs == null ? before.inputs() : inputs.pinned(),
+                      pinned == null ? before.inputs() : pinned,
                       requireNonNullElse(change.maxBadRows(), before.maxBadRows()));
               if (after.equals(before)) {
                 return Futures.done();
@@ -80,7 +87,7 @@ final class Amendments {
                     "Part %d of import %s has been done from another input. Abort the import"
                         .formatted(won.get(), progress.plan().id()));
               }
-              return (inputs == null ? Futures.done() : records.putInputs(inputs))
+              return (inputs == null ? Futures.done() : pages.store(inputs))
                   .thenCompose(
                       _ ->
                           storage.swap(key, stored.map(Blob::etag).orElse(null), Json.write(after)))

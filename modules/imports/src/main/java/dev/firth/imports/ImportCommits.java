@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.firth.imports.loaded.SourceFile;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.ImportTables.Into;
 import dev.firth.tables.ImportTables.Target;
@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes an open import whose parts are all there through its checks, and into its table's head. */
@@ -42,6 +43,9 @@ final class ImportCommits {
 
   /** A caller that gives up waiting and commits again joins its first call. */
   private final Map<Key, CompletableFuture<Target>> inFlight = new HashMap<>();
+
+  /** Commits of inputs in several pages take turns, as each may hold 100 MB of hashes. */
+  private final Gate large = new Gate(1);
 
   ImportCommits(ImportTables tables, PartCheck check, LoadedFiles loaded, Amendments amendments) {
     this.amendments = amendments;
@@ -67,26 +71,26 @@ final class ImportCommits {
           "it has no rows, and would leave the table empty. If that is meant, plan it with expected_rows 0 (firth import --expect-rows 0)");
     }
     CompletableFuture<Target> started =
-        Futures.both(
-            check.requireWhole(open, progress),
-            amendments
-                .read(open.plan())
-                .thenCompose(
-                    amendment -> {
-                      amendment.requireMetBy(progress);
-                      return loaded.of(open.plan(), amendment);
-                    }),
-            (_, files) -> attempt(open, parts, files, options, ATTEMPTS));
+        amendments
+            .read(open.plan())
+            .thenCompose(
+                amendment -> {
+                  amendment.requireMetBy(progress);
+                  Supplier<CompletableFuture<Target>> work =
+                      () ->
+                          Futures.both(
+                              check.requireWhole(open, progress),
+                              loaded.of(open.plan(), amendment),
+                              (_, files) -> attempt(open, parts, files, options, ATTEMPTS));
+                  PinnedInputs inputs = amendment.inputsOf(open.plan());
+                  return inputs == null || inputs.pages() == null ? work.get() : large.run(1, work);
+                });
     inFlight.put(key, started);
     return started.whenComplete((_, _) -> inFlight.remove(key));
   }
 
   private CompletableFuture<Target> attempt(
-      Standing open,
-      List<ImportTables.Part> parts,
-      List<SourceFile> files,
-      Options options,
-      int left) {
+      Standing open, List<ImportTables.Part> parts, PlannedFiles files, Options options, int left) {
     Plan plan = open.plan();
     PlanRequest request = plan.request();
     TableName name = request.tableName();

@@ -19,9 +19,10 @@ public final class Imports {
    */
   public Imports(Loop loop, Storage storage, Tables tables, Owners owners, long graceMs) {
     Records records = new Records(storage);
-    Lifecycle lifecycle = new Lifecycle(loop, storage, records, tables.imports());
+    InputPages pages = new InputPages(loop, storage);
+    Lifecycle lifecycle = new Lifecycle(loop, storage, records, pages, tables.imports());
     Reports reports = new Reports(loop, storage, records, tables.imports());
-    api = new ImportsApi(loop, storage, records, lifecycle, reports);
+    api = new ImportsApi(loop, storage, records, pages, lifecycle, reports);
     collector =
         new Collector(loop, storage.at(Priority.CLEANUP), records, lifecycle, owners, graceMs);
   }

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.firth.imports.loaded.SourceFile;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.Access.Scope;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +36,12 @@ import org.jspecify.annotations.Nullable;
 final class ImportsApi implements ApiHandler {
   private static final Pattern ID = Pattern.compile("\\w[\\w.:@=-]{0,127}");
 
-  private record PlanBody(PlanRequest request, PinnedInputs.@Nullable Encoded inputs) {}
+  private record PlanBody(PlanRequest request, @Nullable GivenInputs inputs) {}
 
   private final Loop loop;
   private final Storage storage;
   private final Records records;
+  private final InputPages pages;
   private final Lifecycle lifecycle;
   private final Reports reports;
   private final Notes notes;
@@ -47,13 +50,23 @@ final class ImportsApi implements ApiHandler {
   private final Status status;
   private final Listing listing;
 
-  ImportsApi(Loop loop, Storage storage, Records records, Lifecycle lifecycle, Reports reports) {
+  /** The bodies of waiting reports may take about half of a node's room for all bodies. */
+  private final Gate waitingReports = new Gate(Runtime.getRuntime().maxMemory() / 10);
+
+  ImportsApi(
+      Loop loop,
+      Storage storage,
+      Records records,
+      InputPages pages,
+      Lifecycle lifecycle,
+      Reports reports) {
     this.loop = loop;
     this.storage = storage;
     this.records = records;
+    this.pages = pages;
     this.lifecycle = lifecycle;
     this.reports = reports;
-    this.amendments = new Amendments(storage, records);
+    this.amendments = new Amendments(storage, pages);
     this.badRows = new BadRowLists(loop, storage, records);
     this.notes = new Notes(loop, storage);
     this.status = new Status(loop, notes);
@@ -80,7 +93,8 @@ final class ImportsApi implements ApiHandler {
       case "GET /" -> listing.list(request.access(), limit(request));
       case "PUT /*" -> open(request);
       case "GET /*" -> status(request);
-      case "GET /*/inputs" -> onPlan(request, this::inputs);
+      case "GET /*/inputs" -> onPlan(request, p -> inputs(p, request.query().get("page")));
+      case "POST /*/input-pages" -> putPage(request);
       case "POST /*/loaded-files" -> loadedFiles(request);
       case "POST /*/commit" -> onPlan(request, p -> commit(p, commitOptions(p, request)));
       case "POST /*/amend" -> onPlan(request, p -> amend(p, request));
@@ -141,28 +155,15 @@ final class ImportsApi implements ApiHandler {
         .thenCompose(this::withProgress);
   }
 
-  private static PlanBody parsePlan(byte[] bytes) throws IOException {
+  private static PlanBody parsePlan(byte[] bytes) {
     ObjectNode body = Json.readRequest(bytes, ObjectNode.class);
-    JsonNode inputs = body.remove("inputs");
+    GivenInputs inputs = GivenInputs.parse(body.remove("inputs"), body.remove("input_pages"));
     PlanRequest request = strictly(body, PlanRequest.class);
     request.check();
-    boolean pinned = inputs != null && !inputs.isNull();
-    PinnedInputs.Encoded encoded = pinned ? PinnedInputs.encode(inputs, request.parts()) : null;
-    // Relative paths name no files, so a later plan that lists them would load them again.
-    if (request.newFiles() && request.fingerprint() == null) {
-      if (encoded == null || SourceFile.inInputs(encoded.bytes()).isEmpty()) {
-        throw new FirthException(
-            ErrorCode.INVALID,
-            "With 'new_files', a plan's inputs must name its files: as URIs, absolute paths, or objects with a 'uri'. For rows that come from no files, give a 'fingerprint' too, or 'append' instead");
-      }
-      if (SourceFile.firstOtherText(inputs).orElse(null) instanceof JsonNode other) {
-        throw new FirthException(
-            ErrorCode.INVALID,
-            "With 'new_files', the table must remember each input, but %s is neither a URI nor an absolute path"
-                .formatted(other));
-      }
+    if (inputs == null && request.mustNameFiles()) {
+      throw InputScan.namesNoFiles();
     }
-    return new PlanBody(request, encoded);
+    return new PlanBody(request, inputs);
   }
 
   /** A misspelt {@code expected_rows} must not pass for an absent one. */
@@ -292,10 +293,7 @@ final class ImportsApi implements ApiHandler {
     }
     return inputs == null
         ? completedFuture(answer)
-        : records
-            .inputs(
-                inputs, inputs.start(part), inputs.length(part), read -> inputs.isValue(part, read))
-            .thenApply(input -> answer.putRawValue("input", raw(input)));
+        : pages.value(inputs, part).thenApply(input -> answer.putRawValue("input", raw(input)));
   }
 
   /** Takes a part's report or, unless it is {@code whole}, some of its files ahead of that. */
@@ -314,14 +312,34 @@ final class ImportsApi implements ApiHandler {
                           loop.compute(() -> Json.readRequest(request.body(), Report.class)),
                           lifecycle.standing(plan),
                           (report, now) ->
-                              whole
-                                  ? badRows
-                                      .requireKept(now, part, report)
-                                      .thenCompose(_ -> reports.accept(now, part, report, patience))
-                                  : reports.handIn(now, part, report, patience)));
+                              waiting(
+                                  request,
+                                  () ->
+                                      whole
+                                          ? badRows
+                                              .requireKept(now, part, report)
+                                              .thenCompose(
+                                                  _ -> reports.accept(now, part, report, patience))
+                                          : reports.handIn(now, part, report, patience))));
             })
         .thenApply(
             answer -> ApiResponse.json(answer instanceof Reports.Unfinished ? 202 : 200, answer));
+  }
+
+  /**
+   * Every worker may be waiting at once, and the import's other calls must not queue behind them.
+   */
+  private <T> CompletableFuture<T> waiting(
+      ApiRequest request, Supplier<CompletableFuture<T>> wait) {
+    int bytes = request.body().length;
+    if (!waitingReports.admits(bytes)) {
+      throw new FirthException(
+          ErrorCode.OVERLOADED,
+          "Too many reports are waiting on this node. Report again, here or on another");
+    }
+    CompletableFuture<T> answer = waitingReports.run(bytes, wait);
+    request.freeRoom().run();
+    return answer;
   }
 
   private static @Nullable Long waitMs(ApiRequest request) {
@@ -332,17 +350,37 @@ final class ImportsApi implements ApiHandler {
     return ms == null ? null : Long.valueOf(ms);
   }
 
-  private CompletableFuture<ObjectNode> inputs(Plan plan) {
-    return amendments.read(plan).thenCompose(amendment -> inputs(amendment.inputsOf(plan)));
+  private CompletableFuture<ObjectNode> inputs(Plan plan, @Nullable String page) {
+    return amendments.read(plan).thenCompose(amendment -> page(amendment.inputsOf(plan), page));
   }
 
-  private CompletableFuture<ObjectNode> inputs(@Nullable PinnedInputs inputs) {
-    ObjectNode answer = Json.MAPPER.createObjectNode();
+  /** A caller that names no page must not take the first of several for all the inputs. */
+  private CompletableFuture<ObjectNode> page(
+      @Nullable PinnedInputs inputs, @Nullable String asked) {
+    int count = inputs == null ? 1 : inputs.allPages().size();
+    String page = requireNonNullElse(asked, count == 1 ? "0" : "");
+    if (!page.matches("[0-9]{1,9}") || Integer.parseInt(page) >= count) {
+      throw new FirthException(
+          ErrorCode.INVALID, "Ask for these inputs with a 'page' from 0 to " + (count - 1));
+    }
+    ObjectNode answer = Json.MAPPER.createObjectNode().put("pages", count);
     return inputs == null
         ? completedFuture(answer.putNull("inputs"))
-        : records
-            .inputs(inputs, 0, inputs.wholeLength(), inputs::isWhole)
-            .thenApply(all -> answer.putRawValue("inputs", raw(all)));
+        : pages
+            .page(inputs, Integer.parseInt(page))
+            .thenApply(
+                array -> answer.put("digest", inputs.digest()).putRawValue("inputs", raw(array)));
+  }
+
+  /** Pages come before their plan, so the path has a table's name. */
+  private CompletableFuture<ObjectNode> putPage(ApiRequest request) {
+    request.access().require(Scope.IMPORT, TableName.parse(request.path().getFirst()));
+    return loop.serve(
+            () ->
+                GivenInputs.Inline.of(
+                    Json.readRequest(request.body(), ObjectNode.class).path("inputs")))
+        .thenCompose(page -> pages.put(page.array()))
+        .thenApply(name -> Json.MAPPER.createObjectNode().put("page", name));
   }
 
   /** The path has a table's name where the other calls have an import's ID. */

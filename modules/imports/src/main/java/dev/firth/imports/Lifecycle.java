@@ -44,16 +44,18 @@ final class Lifecycle {
 
   private final Loop loop;
   private final Records records;
+  private final InputPages pages;
   private final ImportTables tables;
   private final LoadedFiles loaded;
   private final ImportCommits commits;
 
-  Lifecycle(Loop loop, Storage storage, Records records, ImportTables tables) {
-    this.loaded = new LoadedFiles(loop, storage, records, tables, this::find);
+  Lifecycle(Loop loop, Storage storage, Records records, InputPages pages, ImportTables tables) {
+    this.loaded = new LoadedFiles(loop, storage, records, pages, tables, this::find);
     this.commits =
-        new ImportCommits(tables, new PartCheck(storage), loaded, new Amendments(storage, records));
+        new ImportCommits(tables, new PartCheck(storage), loaded, new Amendments(storage, pages));
     this.loop = loop;
     this.records = records;
+    this.pages = pages;
     this.tables = tables;
   }
 
@@ -63,11 +65,20 @@ final class Lifecycle {
    * @param ownsNamespace whether the caller may have a new table's namespace made
    */
   CompletableFuture<Standing> open(
+      String id, PlanRequest request, @Nullable GivenInputs inputs, boolean ownsNamespace) {
+    return inputs == null
+        ? open(id, request, null, null, ownsNamespace)
+        : pages
+            .pin(inputs, request)
+            .thenCompose(pinned -> open(id, request, inputs, pinned, ownsNamespace));
+  }
+
+  private CompletableFuture<Standing> open(
       String id,
       PlanRequest request,
-      PinnedInputs.@Nullable Encoded inputs,
+      @Nullable GivenInputs inputs,
+      @Nullable PinnedInputs pinned,
       boolean ownsNamespace) {
-    PinnedInputs pinned = inputs == null ? null : inputs.pinned();
     Plan wanted =
         new Plan(Versioned.FORMAT, id, loop.nonce(), loop.wallMs(), request, pinned, true);
     // The head is read first: a table that this very import has made then comes with its plan.
@@ -166,7 +177,7 @@ final class Lifecycle {
 
   /** Refuses what could not be opened before it takes the ID, so that the planner can mend it. */
   private CompletableFuture<Plan> store(
-      Plan plan, PinnedInputs.@Nullable Encoded inputs, Target head, boolean ownsNamespace) {
+      Plan plan, @Nullable GivenInputs inputs, Target head, boolean ownsNamespace) {
     ImportTables.NewTable create = plan.newTable();
     if (create != null && head.table() != null) {
       throw new FirthException(
@@ -190,7 +201,7 @@ final class Lifecycle {
     return (create == null ? Futures.done() : tables.checkNew(head.name(), create))
         .thenCompose(
             _ -> create == null || ownsNamespace ? Futures.done() : requireNamespace(head.name()))
-        .thenCompose(_ -> inputs == null ? Futures.done() : records.putInputs(inputs))
+        .thenCompose(_ -> inputs == null ? Futures.done() : pages.store(inputs))
         .thenCompose(_ -> records.createPlan(plan));
   }
 

@@ -6,9 +6,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.imports.loaded.FileRecord;
 import dev.firth.imports.loaded.FileRecords;
+import dev.firth.imports.loaded.HashedFiles;
 import dev.firth.imports.loaded.SourceFile;
 import dev.firth.runtime.Futures;
-import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
@@ -22,12 +22,12 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -44,10 +44,6 @@ final class LoadedFiles {
   /** Release 0.3.0 noted here the ID of each import that was about to commit to a table. */
   private static final String EARLIER_CLAIMS = "imports/loads/";
 
-  /** These begin the names that stand for a whole plan, which no file's name does. */
-  private static final String FINGERPRINT = "fingerprint ";
-
-  private static final String INPUTS = "inputs ";
   private static final int FILES_NAMED = 3;
 
   private record Claim(int format, String id) implements Versioned {}
@@ -55,6 +51,7 @@ final class LoadedFiles {
   private final Loop loop;
   private final Storage storage;
   private final Records records;
+  private final InputPages pages;
   private final ImportTables tables;
   private final Function<Plan, CompletableFuture<Optional<Standing>>> standings;
   private final Map<UUID, CompletableFuture<FileRecord>> migrations = new HashMap<>();
@@ -63,43 +60,28 @@ final class LoadedFiles {
       Loop loop,
       Storage storage,
       Records records,
+      InputPages pages,
       ImportTables tables,
       Function<Plan, CompletableFuture<Optional<Standing>>> standings) {
     this.loop = loop;
     this.storage = storage;
     this.records = records;
+    this.pages = pages;
     this.tables = tables;
     this.standings = standings;
   }
 
-  /**
-   * What a plan loads: its files, and its fingerprint. With neither, its inputs count as a file.
-   */
-  CompletableFuture<List<SourceFile>> of(Plan plan, Amendment amendment) {
-    PinnedInputs inputs = amendment.inputsOf(plan);
-    CompletableFuture<List<SourceFile>> named =
-        inputs == null
-            ? completedFuture(List.of())
-            : records
-                .inputs(inputs, 0, inputs.wholeLength(), inputs::isWhole)
-                .thenCompose(array -> loop.serve(() -> SourceFile.inInputs(array)));
-    return named.thenApply(
-        files -> {
-          List<SourceFile> all = new ArrayList<>(files);
-          if (plan.request().fingerprint() instanceof String fingerprint) {
-            all.add(whole(FINGERPRINT, fingerprint));
-          } else if (files.isEmpty() && inputs != null) {
-            all.add(whole(INPUTS, List.of(inputs.digest(), plan.request().options())));
-          }
-          return all;
-        });
+  CompletableFuture<PlannedFiles> of(Plan plan, Amendment amendment) {
+    return PlannedFiles.read(loop, pages, amendment.inputsOf(plan));
   }
 
   /** For each of the files that the table has had, by its index, whether its version differs. */
   CompletableFuture<NavigableMap<Integer, Boolean>> find(Target head, List<SourceFile> files) {
     return head.table() == null || files.isEmpty()
         ? completedFuture(new TreeMap<>())
-        : withRecord(head, (_, stored, record) -> stored.find(record, files));
+        : loop.serve(() -> HashedFiles.of(files))
+            .thenCompose(
+                hashed -> withRecord(head, (_, stored, record) -> stored.find(record, hashed)));
   }
 
   /**
@@ -108,8 +90,9 @@ final class LoadedFiles {
    * @param once whether to fail with CONFLICT if the table has had any of the files
    */
   CompletableFuture<Optional<RecordSwap>> prepare(
-      Standing open, List<SourceFile> files, boolean once) {
+      Standing open, PlannedFiles planned, boolean once) {
     Plan plan = open.plan();
+    HashedFiles files = planned.all(plan.request());
     boolean clears = plan.request().replace() == PlanRequest.Replace.TABLE;
     if (files.isEmpty() && !clears) {
       return completedFuture(Optional.empty());
@@ -117,7 +100,7 @@ final class LoadedFiles {
     Use<Optional<RecordSwap>> use =
         (from, stored, record) ->
             (once
-                    ? stored.find(record, files).thenAccept(had -> refuse(plan, files, had))
+                    ? stored.find(record, files).thenCompose(had -> refuse(plan, planned, had))
                     : Futures.done())
                 .thenCompose(
                     _ -> clears ? stored.clear(record.next()) : completedFuture(record.next()))
@@ -209,7 +192,7 @@ final class LoadedFiles {
     return record.thenCompose(whole -> stored.putEarlier(whole).thenApply(_ -> whole));
   }
 
-  private CompletableFuture<List<SourceFile>> committedFiles(String claim) {
+  private CompletableFuture<HashedFiles> committedFiles(String claim) {
     return storage
         .get(claim)
         .thenApply(blob -> blob.orElseThrow(() -> DamagedException.missing(claim)))
@@ -219,31 +202,31 @@ final class LoadedFiles {
             found ->
                 found
                     .filter(now -> now.is(State.COMMITTED))
-                    .map(now -> of(now.plan(), Amendment.NONE))
-                    .orElseGet(() -> completedFuture(List.of())));
+                    .map(
+                        now ->
+                            of(now.plan(), Amendment.NONE)
+                                .thenApply(files -> files.all(now.plan().request())))
+                    .orElseGet(() -> completedFuture(HashedFiles.NONE)));
   }
 
-  private static SourceFile whole(String kind, Object value) {
-    return new SourceFile(kind + UUID.nameUUIDFromBytes(Json.write(value)), "");
-  }
-
-  private static void refuse(
-      Plan plan, List<SourceFile> files, NavigableMap<Integer, Boolean> had) {
+  private static CompletableFuture<Void> refuse(
+      Plan plan, PlannedFiles planned, NavigableMap<Integer, Boolean> had) {
     if (had.isEmpty()) {
-      return;
+      return Futures.done();
     }
-    List<String> names =
-        had.keySet().stream()
-            .map(index -> files.get(index).name())
-            .filter(name -> !name.startsWith(FINGERPRINT) && !name.startsWith(INPUTS))
-            .toList();
+    NavigableSet<Integer> files = planned.realFiles(had.navigableKeySet());
+    return planned
+        .firstNames(files)
+        .thenCompose(names -> failedFuture(alreadyHad(plan, files.size(), names)));
+  }
+
+  private static FirthException alreadyHad(Plan plan, int files, List<String> names) {
     String what =
-        names.isEmpty()
+        files == 0
             ? "an import with the same inputs or fingerprint"
             : "%d of its files: %s"
-                .formatted(
-                    names.size(), String.join(", ", names.stream().limit(FILES_NAMED).toList()));
-    throw ImportRules.conflict(
+                .formatted(files, String.join(", ", names.stream().limit(FILES_NAMED).toList()));
+    return ImportRules.conflict(
         plan.id(),
         "table %s has already had %s. To add them once more, commit with append (firth import --append). Otherwise abort the import"
             .formatted(plan.request().table(), what));

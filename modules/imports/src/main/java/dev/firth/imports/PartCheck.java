@@ -8,6 +8,7 @@ import dev.firth.runtime.Gate;
 import dev.firth.store.Blob;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
+import dev.firth.store.Store;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.Arrays;
@@ -23,8 +24,11 @@ import java.util.stream.Stream;
  * them. And a worker may have written a file again, and expect rows that the copy lacks.
  */
 final class PartCheck {
-  /** Bounds the names that are held in memory. */
-  private static final int FILES_AT_ONCE = 100_000;
+  /**
+   * Bounds the keys in the pages that are being listed. They are parsed on the threads that also
+   * carry the log's puts, so more at once would delay acknowledgements.
+   */
+  private static final int FILES_AT_ONCE = 8 * Store.PAGE;
 
   private static final int PARTS_AT_ONCE = 256;
   private static final int WINDOW_BYTES = 4 << 20;
@@ -44,7 +48,7 @@ final class PartCheck {
         progress.parts().entrySet().stream().filter(part -> part.getValue().files() > 0).toList(),
         part ->
             names.run(
-                Math.max(part.getValue().files(), FILES_AT_ONCE / PARTS_AT_ONCE),
+                Math.clamp(part.getValue().files(), FILES_AT_ONCE / PARTS_AT_ONCE, Store.PAGE),
                 () -> check(open, part.getKey(), part.getValue())));
   }
 

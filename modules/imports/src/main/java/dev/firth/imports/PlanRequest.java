@@ -93,6 +93,11 @@ record PlanRequest(
         table, parts, none, none, Map.of(), expectedRows, append, newFiles, replace, null, none);
   }
 
+  /** Relative paths name no files, so a later plan that lists them would load them again. */
+  boolean mustNameFiles() {
+    return newFiles && fingerprint == null;
+  }
+
   TableName tableName() {
     return TableName.parse(table);
   }

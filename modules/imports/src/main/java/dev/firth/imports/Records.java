@@ -23,7 +23,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,12 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Records {
   static final String PLANS = "imports/plans/";
-  private static final String INPUTS = "imports/inputs/";
   private static final String PARTS = "imports/parts/";
   static final String OUTCOMES = "imports/outcomes/";
   private static final String PENDING = "imports/pending/";
   private static final long REMEMBERED_BYTES = 8 << 20;
-  private static final long INPUT_BYTES_AT_ONCE = 32 << 20;
   private static final int PART_READS = 256;
 
   /** An import that the collector has not finished with, and the object that says so. */
@@ -57,7 +54,6 @@ final class Records {
   private final SharedReads<String, Optional<Plan>> planReads;
 
   private long rememberedBytes;
-  private long inputBytes;
 
   Records(Storage storage) {
     this.storage = storage;
@@ -100,36 +96,6 @@ final class Records {
   /** Answers with the plan that was first, which may be another. So do the other creates. */
   CompletableFuture<Plan> createPlan(Plan plan) {
     return create(PLANS + plan.id(), plan, Plan.class);
-  }
-
-  /** Inputs are named by their content, so writing them again changes nothing. */
-  CompletableFuture<Void> putInputs(PinnedInputs.Encoded inputs) {
-    return storage.put(INPUTS + inputs.pinned().digest(), inputs.bytes());
-  }
-
-  /** A read that finds no room is refused, since it would keep others waiting behind it. */
-  CompletableFuture<byte[]> inputs(
-      PinnedInputs inputs, int start, int length, Predicate<byte[]> isSound) {
-    if (inputBytes > 0 && inputBytes + length > INPUT_BYTES_AT_ONCE) {
-      throw new FirthException(
-          ErrorCode.OVERLOADED, "This node is busy reading inputs. Ask again, here or on another");
-    }
-    inputBytes += length;
-    return storage
-        .getRange(INPUTS + inputs.digest(), start, length)
-        .whenComplete((_, _) -> inputBytes -= length)
-        .thenApply(
-            blob ->
-                blob.orElseThrow(() -> DamagedException.missing(INPUTS + inputs.digest())).bytes())
-        .thenApply(
-            read -> {
-              if (!isSound.test(read)) {
-                throw DamagedException.corrupt(
-                    INPUTS + inputs.digest(), "it is not what was planned");
-              }
-              return read;
-            })
-        .whenComplete((_, error) -> storage.damage().report(null, error));
   }
 
   CompletableFuture<Optional<PartRecord>> part(Plan plan, int part) {

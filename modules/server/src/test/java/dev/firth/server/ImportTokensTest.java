@@ -48,6 +48,13 @@ class ImportTokensTest {
     assertThat(status(token("t.other"), "free")).isEqualTo(404);
   }
 
+  @Test
+  void aPageOfInputsNeedsATokenForItsTable() throws Exception {
+    String page = "{\"inputs\": [1]}";
+    assertThat(call(token("t.other"), "POST", "t.paged/input-pages", page).status()).isEqualTo(403);
+    assertThat(call(token("t.paged"), "POST", "t.paged/input-pages", page).status()).isEqualTo(200);
+  }
+
   private static int status(String token, String id) throws Exception {
     return call(token, "GET", id, "").status();
   }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.client.BulkImport;
 import dev.firth.client.ClientSettings;
 import dev.firth.client.FirthClient;
+import dev.firth.client.ImportPlan;
+import dev.firth.client.ImportStatus;
 import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
 import dev.firth.client.Trust;
@@ -54,6 +57,24 @@ class JavaClientTest {
   static void stop() {
     client.close();
     cluster.close();
+  }
+
+  @Test
+  void aTableTakesAnImportsFingerprintOnce() {
+    client.catalog().createTable("t.shards", "k string", null, Map.of());
+    importShards("first", 1, "monday");
+    importShards("second", 1, "tuesday");
+
+    assertThatThrownBy(() -> importShards("third", 2, "monday"))
+        .hasMessageContaining("the same inputs or fingerprint");
+  }
+
+  private static void importShards(String id, int parts, String fingerprint) {
+    BulkImport bulk = client.bulkImport(id);
+    ImportPlan plan =
+        ImportPlan.into("t.shards", parts).withNewFiles().withFingerprint(fingerprint);
+    bulk.plan(plan).missing().forEach(part -> bulk.report(bulk.attempt(part), List.of()));
+    assertThat(bulk.commit().state()).isEqualTo(ImportStatus.State.COMMITTED);
   }
 
   @Test

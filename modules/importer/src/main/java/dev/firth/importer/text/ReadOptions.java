@@ -56,6 +56,11 @@ public record ReadOptions(
     return with("inferred", true);
   }
 
+  /** Follows a table's {@code firth.time.nanos}, unless the user has given {@code --nanos}. */
+  public ReadOptions underNanosProperty(String value) {
+    return nanos == null && value.equals("truncate") ? with("nanos", Nanos.TRUNCATE) : this;
+  }
+
   /** Whether quotes enclose cells, or are characters like any other. */
   public enum Quoting {
     CSV,

@@ -81,11 +81,11 @@ public final class FileRecords {
 
   /** For each of the files that the record has, by its index, whether its version differs. */
   public CompletableFuture<NavigableMap<Integer, Boolean>> find(
-      FileRecord record, List<SourceFile> files) {
+      FileRecord record, HashedFiles files) {
     if (record.runs().isEmpty()) {
       return completedFuture(new TreeMap<>());
     }
-    return loop.serve(() -> places(record, new Search(files)))
+    return loop.serve(() -> places(record, files))
         .thenCompose(
             places ->
                 Waves.flatMap(
@@ -109,7 +109,7 @@ public final class FileRecords {
   }
 
   /** Stores a run of these files, and answers with the record that has it. */
-  public CompletableFuture<FileRecord> add(FileRecord record, List<SourceFile> files) {
+  public CompletableFuture<FileRecord> add(FileRecord record, HashedFiles files) {
     return files.isEmpty()
         ? completedFuture(record)
         : append(record, record.runs(), files)
@@ -118,7 +118,8 @@ public final class FileRecords {
 
   /** The record of a table whose rows have all been replaced. */
   public CompletableFuture<FileRecord> clear(FileRecord record) {
-    return append(record, record.all(), List.of()).thenApply(runs -> record.with(List.of(), runs));
+    return append(record, record.all(), HashedFiles.NONE)
+        .thenApply(runs -> record.with(List.of(), runs));
   }
 
   /**
@@ -126,7 +127,7 @@ public final class FileRecords {
    * imports leave few runs. Without files, the last run is the new one.
    */
   private CompletableFuture<List<Run>> append(
-      FileRecord record, List<Run> runs, List<SourceFile> files) {
+      FileRecord record, List<Run> runs, HashedFiles files) {
     List<Run> kept = new ArrayList<>(runs);
     List<Run> merged = new ArrayList<>();
     int size = files.size();
@@ -178,9 +179,10 @@ public final class FileRecords {
     return loop.serve(() -> Json.read(blob.bytes(), FileRecord.class));
   }
 
-  private static List<Place> places(FileRecord record, Search search) {
+  private static List<Place> places(FileRecord record, HashedFiles files) {
+    Search search = new Search(files);
     return record.runs().stream()
-        .filter(search::meets)
+        .filter(files::mayMeet)
         .flatMap(
             run ->
                 IntStream.range(0, run.blocks().size())
@@ -190,7 +192,7 @@ public final class FileRecords {
   }
 
   private static Run.Encoded encode(
-      String name, List<Run> merged, List<byte[]> blocks, List<SourceFile> files) {
+      String name, List<Run> merged, List<byte[]> blocks, HashedFiles files) {
     List<FileHash> hashes = new ArrayList<>();
     for (byte[] block : blocks) {
       ByteBuffer entries = ByteBuffer.wrap(block);
@@ -198,11 +200,10 @@ public final class FileRecords {
         hashes.add(FileHash.at(entries, i));
       }
     }
-    files.forEach(file -> hashes.add(FileHash.of(file)));
+    hashes.addAll(files.hashes());
     List<String> names =
         Stream.concat(
-                files.stream().map(SourceFile::name),
-                merged.stream().flatMap(run -> Stream.of(run.first(), run.last())))
+                files.bounds(), merged.stream().flatMap(run -> Stream.of(run.first(), run.last())))
             .toList();
     return Run.encode(name, Collections.min(names), Collections.max(names), hashes);
   }

@@ -5,8 +5,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
@@ -19,21 +17,15 @@ final class Search {
    */
   record Sought(int index, FileHash hash) {}
 
-  private final NavigableSet<String> names = new TreeSet<>();
   private final List<Sought> sorted;
 
-  Search(List<SourceFile> files) {
-    files.forEach(file -> names.add(file.name()));
+  Search(HashedFiles files) {
+    List<FileHash> hashes = files.hashes();
     sorted =
-        IntStream.range(0, files.size())
-            .mapToObj(i -> new Sought(i, FileHash.of(files.get(i))))
+        IntStream.range(0, hashes.size())
+            .mapToObj(i -> new Sought(i, hashes.get(i)))
             .sorted(Comparator.comparing(Sought::hash, FileHash.BY_NAME))
             .toList();
-  }
-
-  /** Whether any of the names lies between the least and the greatest of a run's. */
-  boolean meets(Run run) {
-    return !names.subSet(run.first(), true, run.last(), true).isEmpty();
   }
 
   /** Those whose hashes belong in a block. */

@@ -33,11 +33,7 @@ public record SourceFile(String name, String version) {
   /** The files that a plan's array of inputs names, each once. It parses one part's at a time. */
   public static List<SourceFile> inInputs(byte[] array) throws IOException {
     Map<String, SourceFile> files = new LinkedHashMap<>();
-    try (MappingIterator<JsonNode> inputs =
-        Json.MAPPER
-            .readerFor(JsonNode.class)
-            .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .readValues(array)) {
+    try (MappingIterator<JsonNode> inputs = values(array)) {
       while (inputs.hasNextValue()) {
         JsonNode input = requireNonNullElse(inputs.nextValue(), NullNode.instance);
         Stream.concat(texts(input), input.findParents("uri").stream())
@@ -49,8 +45,22 @@ public record SourceFile(String name, String version) {
   }
 
   /** The first text in a plan's array of inputs that names no file, such as a relative path. */
-  public static Optional<JsonNode> firstOtherText(JsonNode array) {
-    return array.valueStream().flatMap(SourceFile::texts).filter(t -> of(t).isEmpty()).findFirst();
+  public static Optional<JsonNode> firstOtherText(byte[] array) throws IOException {
+    Optional<JsonNode> other = Optional.empty();
+    try (MappingIterator<JsonNode> inputs = values(array)) {
+      while (other.isEmpty() && inputs.hasNextValue()) {
+        JsonNode input = requireNonNullElse(inputs.nextValue(), NullNode.instance);
+        other = texts(input).filter(text -> of(text).isEmpty()).findFirst();
+      }
+    }
+    return other;
+  }
+
+  private static MappingIterator<JsonNode> values(byte[] array) throws IOException {
+    return Json.MAPPER
+        .readerFor(JsonNode.class)
+        .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+        .readValues(array);
   }
 
   private static Stream<JsonNode> texts(JsonNode input) {

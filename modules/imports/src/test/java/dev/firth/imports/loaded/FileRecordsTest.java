@@ -36,11 +36,11 @@ class FileRecordsTest {
           expected.put(i, !version.equals(files.get(i).version()));
         }
       }
-      assertThat(loop.await(records.find(record, files)).equals(expected))
+      assertThat(loop.await(records.find(record, HashedFiles.of(files))).equals(expected))
           .as("%d files", size)
           .isTrue();
 
-      record = loop.await(records.add(record.next(), files));
+      record = loop.await(records.add(record.next(), HashedFiles.of(files)));
       String key = loop.await(records.put(record));
       loop.await(records.collect(key, record));
       record = loop.await(records.read(key));
@@ -59,8 +59,8 @@ class FileRecordsTest {
         .hasMessageContaining("is missing");
   }
 
-  private static List<SourceFile> named(String... names) {
-    return Stream.of(names).map(name -> new SourceFile(name, "")).toList();
+  private static HashedFiles named(String... names) {
+    return HashedFiles.of(Stream.of(names).map(name -> new SourceFile(name, "")).toList());
   }
 
   private static List<SourceFile> files(Random random, int size) {

@@ -10,6 +10,8 @@ import java.util.function.BooleanSupplier;
  * @param path the decoded segments below the handler's mount point
  * @param headers with lower-case names
  * @param abandoned whether the client has hung up by now. Any thread may ask.
+ * @param freeRoom frees the room that the parsed body takes, which is otherwise held until the
+ *     answer. It is for a handler that waits long, and bounds that memory itself.
  */
 public record ApiRequest(
     String method,
@@ -18,7 +20,19 @@ public record ApiRequest(
     Map<String, String> headers,
     byte[] body,
     Access access,
-    BooleanSupplier abandoned) {
+    BooleanSupplier abandoned,
+    Runnable freeRoom) {
+  public ApiRequest(
+      String method,
+      List<String> path,
+      Map<String, String> query,
+      Map<String, String> headers,
+      byte[] body,
+      Access access,
+      BooleanSupplier abandoned) {
+    this(method, path, query, headers, body, access, abandoned, () -> {});
+  }
+
   public ApiRequest(
       String method,
       List<String> path,
@@ -27,5 +41,9 @@ public record ApiRequest(
       byte[] body,
       Access access) {
     this(method, path, query, headers, body, access, () -> false);
+  }
+
+  public ApiRequest withFreeRoom(Runnable action) {
+    return new ApiRequest(method, path, query, headers, body, access, abandoned, action);
   }
 }

@@ -11,6 +11,7 @@ import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -63,6 +64,19 @@ final class JsonBodies {
       List<String> about, byte[] body, int copies, Supplier<CompletableFuture<T>> work) {
     return measure(body, copies, limit)
         .thenCompose(bytes -> shares.run(about, bytes, () -> roomFor(bytes).run(bytes, work)));
+  }
+
+  /** As {@link #parsing}, for work that is given a way to free its room before it ends. */
+  <T> CompletableFuture<T> parsingUntilFreed(
+      List<String> about, byte[] body, int copies, Function<Runnable, CompletableFuture<T>> work) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    CompletableFuture<Boolean> freed = result.handle((_, _) -> true);
+    Supplier<CompletableFuture<Boolean>> start =
+        () -> {
+          Futures.pipe(work.apply(() -> freed.complete(true)), result);
+          return freed;
+        };
+    return parsing(about, body, copies, start).thenCompose(_ -> result);
   }
 
   private Gate roomFor(long bytes) {

@@ -207,8 +207,11 @@ public final class Routes {
                   request.body().length == 0
                       ? work
                       : () ->
-                          bodies.parsing(
-                              subject.apply(request.path()), request.body(), copies, work));
+                          bodies.parsingUntilFreed(
+                              subject.apply(request.path()),
+                              request.body(),
+                              copies,
+                              free -> handler.get().handle(request.withFreeRoom(free))));
             }));
   }
 

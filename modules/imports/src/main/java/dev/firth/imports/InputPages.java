@@ -1,0 +1,122 @@
+package dev.firth.imports;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
+import dev.firth.runtime.Loop;
+import dev.firth.store.DamagedException;
+import dev.firth.store.Storage;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** The objects under {@code imports/inputs/}. See {@link PinnedInputs}. */
+final class InputPages {
+  private static final String INPUTS = "imports/inputs/";
+  private static final long BYTES_AT_ONCE = 32 << 20;
+
+  private final Loop loop;
+  private final Storage storage;
+
+  /** A page that no plan has yet is of unknown size, so plans take turns to read one. */
+  private final Gate scans = new Gate(1);
+
+  private long bytesInFlight;
+
+  InputPages(Loop loop, Storage storage) {
+    this.loop = loop;
+    this.storage = storage;
+  }
+
+  /** Answers with the page's name. That is its digest, so storing it again changes nothing. */
+  CompletableFuture<String> put(byte[] page) {
+    return loop.serve(() -> PinnedInputs.digestOf(page))
+        .thenCompose(name -> storage.put(INPUTS + name, page).thenApply(_ -> name));
+  }
+
+  /** Stores inputs, unless they came as stored pages. */
+  CompletableFuture<Void> store(GivenInputs given) {
+    return given instanceof GivenInputs.Inline(byte[] array)
+        ? put(array).thenAccept(_ -> {})
+        : Futures.done();
+  }
+
+  /** Checks that inputs fit a plan, and describes them. It stores nothing. */
+  CompletableFuture<PinnedInputs> pin(GivenInputs given, PlanRequest request) {
+    InputScan scan = new InputScan(request);
+    return switch (given) {
+      case GivenInputs.Inline(byte[] array) -> loop.serve(() -> scan.add(array).finish());
+      case GivenInputs.Paged(List<String> names) -> {
+        CompletableFuture<InputScan> scanned = completedFuture(scan);
+        for (String name : names) {
+          scanned = scanned.thenCompose(soFar -> scans.run(1, () -> addStored(soFar, name)));
+        }
+        yield scanned.thenApply(InputScan::finish);
+      }
+    };
+  }
+
+  /** One part's JSON value. */
+  CompletableFuture<byte[]> value(PinnedInputs inputs, int part) {
+    return read(
+        inputs.pageOf(part).digest(),
+        inputs.start(part),
+        inputs.length(part),
+        read -> inputs.isValue(part, read));
+  }
+
+  /** The JSON array that is one of the pages, by its number. */
+  CompletableFuture<byte[]> page(PinnedInputs inputs, int page) {
+    String name = inputs.allPages().get(page).digest();
+    return read(name, 0, inputs.pageLength(page), isPage(name));
+  }
+
+  private CompletableFuture<InputScan> addStored(InputScan scan, String name) {
+    return storage
+        .get(INPUTS + name)
+        .thenApply(
+            found ->
+                found.orElseThrow(
+                    () ->
+                        new FirthException(
+                            ErrorCode.INVALID, "There is no page of inputs named " + name)))
+        .thenCompose(blob -> verified(name, blob.bytes(), isPage(name)))
+        .thenCompose(page -> loop.serve(() -> scan.add(page)));
+  }
+
+  /** A read that finds no room is refused, since it would keep others waiting behind it. */
+  private CompletableFuture<byte[]> read(
+      String name, int start, int length, Predicate<byte[]> isSound) {
+    if (bytesInFlight > 0 && bytesInFlight + length > BYTES_AT_ONCE) {
+      throw new FirthException(
+          ErrorCode.OVERLOADED, "This node is busy reading inputs. Ask again, here or on another");
+    }
+    bytesInFlight += length;
+    return storage
+        .getRange(INPUTS + name, start, length)
+        .thenApply(blob -> blob.orElseThrow(() -> DamagedException.missing(INPUTS + name)))
+        .thenCompose(blob -> verified(name, blob.bytes(), isSound))
+        .whenComplete(
+            (_, error) -> {
+              bytesInFlight -= length;
+              storage.damage().report(null, error);
+            });
+  }
+
+  private CompletableFuture<byte[]> verified(String name, byte[] read, Predicate<byte[]> isSound) {
+    return loop.serve(
+        () -> {
+          if (!isSound.test(read)) {
+            throw DamagedException.corrupt(INPUTS + name, "it is not what was planned");
+          }
+          return read;
+        });
+  }
+
+  private static Predicate<byte[]> isPage(String name) {
+    return read -> name.equals(PinnedInputs.digestOf(read));
+  }
+}

@@ -1,0 +1,106 @@
+package dev.firth.imports;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.imports.loaded.HashedFiles;
+import dev.firth.imports.loaded.SourceFile;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a plan loads: its files, and then its fingerprint. With neither, its inputs count as a file.
+ * Only one page's names are held at a time.
+ */
+final class PlannedFiles {
+  /** These begin the names that stand for a whole plan, which no file's name does. */
+  private static final String FINGERPRINT = "fingerprint ";
+
+  private static final String INPUTS = "inputs ";
+
+  private final Loop loop;
+  private final InputPages pages;
+  private final @Nullable PinnedInputs inputs;
+  private final NavigableMap<Integer, Integer> pageByFirstFile = new TreeMap<>();
+  private HashedFiles named = HashedFiles.NONE;
+
+  private PlannedFiles(Loop loop, InputPages pages, @Nullable PinnedInputs inputs) {
+    this.loop = loop;
+    this.pages = pages;
+    this.inputs = inputs;
+  }
+
+  static CompletableFuture<PlannedFiles> read(
+      Loop loop, InputPages pages, @Nullable PinnedInputs inputs) {
+    PlannedFiles files = new PlannedFiles(loop, pages, inputs);
+    CompletableFuture<Void> read = Futures.done();
+    for (int i = 0; inputs != null && i < inputs.allPages().size(); i++) {
+      int page = i;
+      read = read.thenCompose(_ -> files.add(inputs, page));
+    }
+    return read.thenApply(_ -> files);
+  }
+
+  HashedFiles all(PlanRequest request) {
+    if (request.fingerprint() instanceof String fingerprint) {
+      return named.followedBy(whole(FINGERPRINT, fingerprint));
+    }
+    return named.isEmpty() && inputs != null
+        ? whole(INPUTS, List.of(inputs.digest(), request.options()))
+        : named;
+  }
+
+  /** Those of the indexes into {@link #all} that are of real files. */
+  NavigableSet<Integer> realFiles(NavigableSet<Integer> indexes) {
+    return indexes.headSet(named.size(), false);
+  }
+
+  /** The names of the first of these real files, and of the others in its page. */
+  CompletableFuture<List<String>> firstNames(NavigableSet<Integer> indexes) {
+    if (inputs == null
+        || indexes.isEmpty()
+        || !(pageByFirstFile.floorEntry(indexes.first())
+            instanceof Map.Entry<Integer, Integer> page)) {
+      return completedFuture(List.of());
+    }
+    int first = page.getKey();
+    return parse(
+        inputs,
+        page.getValue(),
+        files ->
+            indexes.stream()
+                .takeWhile(index -> index - first < files.size())
+                .map(index -> files.get(index - first).name())
+                .toList());
+  }
+
+  private CompletableFuture<Void> add(PinnedInputs from, int page) {
+    return parse(from, page, HashedFiles::of)
+        .thenAccept(
+            more -> {
+              pageByFirstFile.put(named.size(), page);
+              named = named.followedBy(more);
+            });
+  }
+
+  private <T> CompletableFuture<T> parse(
+      PinnedInputs from, int page, Function<List<SourceFile>, T> use) {
+    return pages
+        .page(from, page)
+        .thenCompose(array -> loop.serve(() -> use.apply(SourceFile.inInputs(array))));
+  }
+
+  private static HashedFiles whole(String kind, Object value) {
+    return HashedFiles.of(
+        List.of(new SourceFile(kind + UUID.nameUUIDFromBytes(Json.write(value)), "")));
+  }
+}
