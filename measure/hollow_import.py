@@ -69,7 +69,9 @@ def cluster(directory: Path, port: int) -> Iterator[list[str]]:
             log = stack.enter_context((directory / f"{own_port}.log").open("w"))
             command = [FIRTH, *arguments, f"--port={own_port}"]
             flags = {"FIRTH_JAVA_OPTS": f"-Xlog:gc:stdout:time {jvm}"}
-            process = subprocess.Popen(command, env=environment | flags, stdout=log, stderr=log)
+            process = subprocess.Popen(
+                command, env={**environment, **flags}, stdout=log, stderr=log
+            )
             stack.callback(process.wait)
             stack.callback(process.kill)
             url = f"http://127.0.0.1:{own_port}"
