@@ -15,6 +15,7 @@ import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.schema.Partitioning;
 import dev.firth.importer.schema.TypeText;
 import dev.firth.importer.text.ReadOptions;
+import dev.firth.rows.WriteRules;
 import dev.firth.runtime.Json;
 import dev.firth.tables.ImportTables;
 import dev.firth.wire.ErrorCode;
@@ -44,7 +45,6 @@ import org.apache.iceberg.SchemaParser;
 public final class Planner {
   private static final int DIGEST_CHARS = 12;
   private static final int NAME_CHARS = 80;
-  private static final String NANOS_PROPERTY = "firth.time.nanos";
 
   private final FirthClient client;
   private final Inputs inputs;
@@ -173,7 +173,7 @@ public final class Planner {
         existing.isPresent()
             ? metadata(client, job.table()).path("properties")
             : Json.MAPPER.valueToTree(job.properties());
-    ReadOptions given = job.read().underNanosProperty(properties.path(NANOS_PROPERTY).asText());
+    ReadOptions given = job.read().underNanosProperty(properties.path(WriteRules.NANOS).asText());
     Readers readers =
         new Readers(inputs, given, _ -> {})
             .settingAside(new BadRows(requireNonNullElse(job.maxBadRows(), 0L)));
