@@ -12,3 +12,6 @@
 A second look found no third way. The library deletes the list of every snapshot whose parent differs between its two loads, and readers that loaded earlier have that list. So the child must keep its parent.
 That parent either stays, which is sparing, or is missing, and then a read from the start silently misses all earlier rows.
 `readersOfTheCurrentVersionGoOnWhenItsParentIsExpiredById` is expected to fail.
+
+**Fixed later, by sparing every parent.** That removed the list of shapes. Iceberg's own catalog tests still pass, and one of ours had to expire two snapshots in order to see one go.
+The price is that the newest expired snapshot now stays a minute or more in every table. An expiry that also removes schemas or specs is still not spared.

@@ -2,6 +2,8 @@ package dev.firth.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
 import dev.firth.tables.rules.UpkeepRules;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,6 +63,7 @@ final class HistoryModelTest extends HistoryFixture {
 
   private SplittableRandom random;
   private int syntheticSeen;
+  private boolean leases;
   private long maxAgeMs = TableProperties.MAX_SNAPSHOT_AGE_MS_DEFAULT;
 
   @ParameterizedTest
@@ -95,6 +98,36 @@ final class HistoryModelTest extends HistoryFixture {
     run(seed, streams, true, FEW_RECENT[0], FEW_RECENT[1], limit, "" + maxAgeMs, large, "1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"12,false,40", "14,true,70"})
+  void theSameHoldsWithLeasesOnAnySnapshots(long seed, boolean streams, int maxAgeS) {
+    leases = true;
+    maxAgeMs = maxAgeS * 1_000L;
+    String limit = TableProperties.MAX_SNAPSHOT_AGE_MS;
+    run(
+        seed,
+        streams,
+        true,
+        FEW_RECENT[0],
+        FEW_RECENT[1],
+        limit,
+        "" + maxAgeMs,
+        "firth.consumer-snapshots",
+        "2");
+  }
+
+  private void pollAndSetAnyPosition() {
+    TestNode node = cluster.node(1);
+    assertThat(node.load(Map.of("firth-consumer", "job")).status()).isEqualTo(200);
+    List<String> path = List.of("v1/namespaces/fleet/tables/events/consumers/job".split("/"));
+    Map<String, String> query =
+        Map.of("snapshot_id", "" + pick(SnapshotUtil.currentAncestorIds(cluster.read())));
+    assertThat(
+            node.handle(new ApiRequest("PUT", path, query, Map.of(), new byte[0], Access.OPEN))
+                .status())
+        .isEqualTo(204);
+  }
+
   private void run(long seed, boolean streams, boolean tags, String... settings) {
     random = new SplittableRandom(seed);
     table = cluster.create(1, settings);
@@ -119,6 +152,9 @@ final class HistoryModelTest extends HistoryFixture {
       }
       versions.add(Set.copyOf(rows));
       noteVersion(cluster.read().currentSnapshot(), before);
+      if (leases && step % 7 == 6) {
+        pollAndSetAnyPosition();
+      }
       cluster.loop.advance(2_000);
       BaseTable read = cluster.read();
       check(read);
