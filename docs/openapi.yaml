@@ -70,13 +70,15 @@ paths:
       parameters:
         - name: Idempotency-Key
           in: header
-          required: true
-          description: The write ID. The form writer:number is the cheapest.
+          description: The write ID, unless the table has `firth.write-ids=optional`. The form writer:number is the cheapest.
           schema: { type: string, maxLength: 256, description: At most 256 bytes of UTF-8, examples: ["robot-17:42"] }
         - name: tableUuid
           in: query
           description: If the table of this name has another UUID, the answer is 404.
           schema: { type: string, format: uuid }
+        - name: Content-Encoding
+          in: header
+          schema: { enum: [gzip, zstd, identity] }
         - name: compare
           in: query
           description: Writes nothing. The answer is a duplicate, 422 for other rows, or 404 for a new ID.
@@ -89,6 +91,8 @@ paths:
               oneOf: [type: object, { type: array, items: { type: object } }]
           application/x-ndjson: {}
           application/vnd.apache.arrow.stream: {}
+          application/x-protobuf: {}
+          application/x-protobuf; delimited=true: {}
       responses:
         "200":
           description: The rows are durable
@@ -112,6 +116,15 @@ paths:
                           description: Of the first row. It may be absent for a duplicate.
                         rows: { type: integer }
                         duplicate: { type: boolean }
+                  bad_rows:
+                    type: array
+                    description: The rows that were rescued. A refusal lists its bad rows in the same way.
+                    items:
+                      type: object
+                      properties:
+                        row: { type: integer, minimum: 1 }
+                        column: { type: string }
+                        message: { type: string }
                   crowded:
                     type: boolean
                     description: Present while other writes wait for room in one of its buckets.
