@@ -19,6 +19,7 @@ import dev.firth.rows.ByName;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
 import dev.firth.rows.TextRows;
+import dev.firth.rows.WriteRules;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.RowOrder;
@@ -132,7 +133,8 @@ public final class FileWrites {
 
   private ReadOptions forTable(ReadOptions given) {
     boolean inferred = layout.description().path("inferred_columns").asBoolean();
-    return inferred ? given.forInferredColumns() : given;
+    String nanos = layout.description().path("rules").path(WriteRules.NANOS).asText();
+    return (inferred ? given.forInferredColumns() : given).underNanosProperty(nanos);
   }
 
   private static void read(Readers readers, List<InputFile> files, RowFeed feed)

@@ -44,6 +44,9 @@ public final class Conversion {
   private int rowCount;
   private boolean checksEachRow;
 
+  /** Whether a row needs only to be encoded. */
+  private boolean plain;
+
   public Conversion(RowSchema schema, String writeId) {
     this.schema = schema;
     this.writeId = writeId;
@@ -111,6 +114,7 @@ public final class Conversion {
   Bytes begin(int expectedBytes) {
     badRows.clear();
     rowCount = 0;
+    plain = !checksEachRow && unknownFields() == null;
     if (checksEachRow) {
       out.truncate(0);
     } else {
@@ -125,21 +129,20 @@ public final class Conversion {
 
   <E extends Exception> void add(SentRow<E> row) throws E {
     int start = out.size();
-    boolean added = false;
     try {
-      encode(row, start);
-      added = true;
+      if (plain) {
+        row.encode();
+      } else {
+        encode(row, start);
+      }
     } catch (BadValue bad) {
       out.truncate(start);
       addBad(row, bad);
-      added = true;
-    } finally {
-      if (added) {
-        rowCount++;
-      } else {
-        out.truncate(start);
-      }
+    } catch (Exception unreadable) {
+      out.truncate(start);
+      throw unreadable;
     }
+    rowCount++;
   }
 
   private <E extends Exception> void encode(SentRow<E> row, int start) throws E {

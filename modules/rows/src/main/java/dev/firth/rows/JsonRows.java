@@ -38,7 +38,7 @@ public final class JsonRows {
     view = RowBytes.littleEndian(ByteBuffer.wrap(body));
     rescues = schema.rescuesRows();
     Bytes out = conversion.begin(body.length / 2 + 64);
-    row = new JsonRow(schema.row(), out, schema.rules().times(), conversion.unknownFields());
+    row = new JsonRow(schema.row(), out, schema.times(), conversion.unknownFields());
   }
 
   /** {@code lines} says that the body is an object on each line, and not one object or array. */

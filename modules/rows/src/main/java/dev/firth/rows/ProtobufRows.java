@@ -63,7 +63,7 @@ public final class ProtobufRows {
       this.body = body;
       type = schema.protobuf();
       Bytes out = conversion.begin(body.length + 64);
-      asJson = new JsonRow(schema.row(), out, schema.rules().times(), conversion.unknownFields());
+      asJson = new JsonRow(schema.row(), out, schema.times(), conversion.unknownFields());
       asJson.declareTypes(
           (struct, name) -> ProtobufTypes.ofField(type, schema.row(), struct, name));
     }

@@ -8,6 +8,7 @@ import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
 import dev.firth.rows.format.RowChecker;
 import dev.firth.rows.format.Swelling;
+import dev.firth.rows.format.TimeRules;
 import dev.firth.rows.text.TextValues;
 import dev.firth.wire.BucketHash;
 import dev.firth.wire.ErrorCode;
@@ -15,6 +16,7 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.RowOrder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +45,7 @@ public final class RowSchema {
   private final int columns;
   private final PartitionLimits limits;
   private final WriteRules rules;
+  private final TimeRules times;
   private final Collection<Schema> history;
   private volatile @Nullable Descriptor protobuf;
 
@@ -56,6 +59,7 @@ public final class RowSchema {
       WriteRules rules,
       Collection<Schema> history) {
     this.rules = rules;
+    times = rules.times();
     this.history = history;
     this.columns = StreamLayout.columns(current);
     this.limits = new PartitionLimits(row, current, spec, columns);
@@ -115,6 +119,10 @@ public final class RowSchema {
 
   public WriteRules rules() {
     return rules;
+  }
+
+  TimeRules times() {
+    return times;
   }
 
   /** An earlier schema may lack the columns that the rules call for. */
@@ -283,11 +291,20 @@ public final class RowSchema {
     int[] ends = new int[rowCount];
     int[] bucketOfRow = new int[rowCount];
     boolean mixed = false;
+    int lastKeyAt = 0;
+    int lastKeyEnd = 0;
     for (int i = 0; i < rowCount; i++) {
       int at = i == 0 ? 0 : ends[i - 1];
       try {
         ends[i] = checker.check(at);
-        bucketOfRow[i] = bucketOf(bytes, at);
+        int keyAt = keyAt(bytes, at);
+        int keyEnd = RowBytes.skip(key(), bytes, keyAt);
+        // Neighbours mostly have one key, and comparing costs less than hashing.
+        boolean sameKey =
+            Arrays.equals(rows.array(), keyAt, keyEnd, rows.array(), lastKeyAt, lastKeyEnd);
+        bucketOfRow[i] = sameKey ? bucketOfRow[i - 1] : bucketOfKeyAt(bytes, keyAt);
+        lastKeyAt = keyAt;
+        lastKeyEnd = keyEnd;
       } catch (BadValue bad) {
         throw bad.inRow(i + 1L);
       }

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.FixedSizeList;
 import org.apache.arrow.flatbuf.Type;
 import org.jspecify.annotations.Nullable;
@@ -50,12 +49,16 @@ final class Binder {
 
     @Override
     public void copy(Array struct, int index, Bytes out) {
+      // In locals, these are not loaded again after each value's call.
+      int[] sources = this.sources;
+      Vector[] children = this.children;
+      Array[] arrays = struct.children();
       int bitmap = out.putZeros(RowBytes.bitmapBytes(sources.length));
       for (int child : unknown) {
-        copyChild(child, struct, index, out);
+        copy(children[child], arrays[child], index, out);
       }
       for (int i = 0; i < sources.length; i++) {
-        if (sources[i] >= 0 && copyChild(sources[i], struct, index, out)) {
+        if (sources[i] >= 0 && copy(children[sources[i]], arrays[sources[i]], index, out)) {
           out.setBit(bitmap, i);
         }
       }
@@ -65,17 +68,16 @@ final class Binder {
       for (int i = 0; i < sources.length; i++) {
         int child = sources[i];
         if (child >= 0) {
-          cells.offer(i, () -> copyChild(child, struct, index, out));
+          cells.offer(i, () -> copy(children[child], struct.children()[child], index, out));
         }
       }
     }
 
     /** Returns false for a null. */
-    private boolean copyChild(int child, Array struct, int index, Bytes out) {
-      Array array = struct.children()[child];
-      boolean present = children[child].isPresent(array, Objects.checkIndex(index, array.length()));
+    private static boolean copy(Vector child, Array array, int index, Bytes out) {
+      boolean present = child.isPresent(array, Objects.checkIndex(index, array.length()));
       if (present) {
-        children[child].copier().copy(array, index, out);
+        child.copier().copy(array, index, out);
       }
       return present;
     }
@@ -105,7 +107,7 @@ final class Binder {
 
   Struct struct(Field struct, int count, IntFunction<org.apache.arrow.flatbuf.Field> fields) {
     List<Vector> children = new ArrayList<>();
-    IntStream.Builder unknown = IntStream.builder();
+    List<Integer> unknown = new ArrayList<>();
     int[] sources = new int[struct.children.length];
     Arrays.fill(sources, -1);
     for (int i = 0; i < count; i++) {
@@ -121,7 +123,10 @@ final class Binder {
         children.add(known(struct.children[index], field));
       }
     }
-    return new Struct(children.toArray(Vector[]::new), sources, unknown.build().toArray());
+    return new Struct(
+        children.toArray(Vector[]::new),
+        sources,
+        unknown.isEmpty() ? new int[0] : unknown.stream().mapToInt(i -> i).toArray());
   }
 
   private Vector known(Field column, ArrowField field) {
@@ -162,15 +167,16 @@ final class Binder {
   }
 
   private Vector bind(Field column, ArrowField field) {
+    if (field.table().dictionary() == null) {
+      return values(column, field);
+    }
     // A dictionary's values are encoded before any row, so they have no row to keep fields in.
     Binder binder =
-        field.table().dictionary() == null
-            ? this
-            : new Binder(
-                dictionaries,
-                asJson,
-                new BatchReader.Rules(rules.times(), false, rules.rescuesRows()),
-                () -> null);
+        new Binder(
+            dictionaries,
+            asJson,
+            new BatchReader.Rules(rules.times(), false, rules.rescuesRows()),
+            () -> null);
     return Dictionary.bind(field, column.path, binder.values(column, field), dictionaries);
   }
 

@@ -82,6 +82,7 @@ public record Receipt(
   }
 
   /** Whether the table has not seen the ID, and would not take these rows as a new write. */
+  @JsonIgnore
   public boolean isTurnedBack() {
     return isRefused(ErrorCode.STALE_REVISION);
   }
