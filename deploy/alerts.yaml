@@ -47,3 +47,57 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} keeps being fenced. Look for CPU throttling or a bad path to the store."
+
+      - alert: FirthWritesRefused
+        expr: sum by (table, code) (rate(firth_refused_writes_total{retry="false"}[2m])) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Writes keep getting {{ $labels.code }}, and are not stored (table: {{ $labels.table }}). The status page has the reason."
+
+      - alert: FirthAcksSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(firth_write_ack_seconds_bucket[5m]))) > 2
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: More than 1% of writes wait over 2 s to be acknowledged. Check the store's latency and the nodes' fullness.
+
+      - alert: FirthStoreUnreachable
+        expr: max(firth_store_outage_seconds) > 20
+        labels: { severity: page }
+        annotations:
+          summary: A node has had no read, or no write, served by the store for 20 s. The status page has the reason.
+
+      - alert: FirthStoreErrors
+        expr: sum(rate(firth_store_requests_total{outcome!="ok"}[5m])) > 0.05 * sum(rate(firth_store_requests_total[5m]))
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The store throttles or fails more than 5% of requests.
+
+      - alert: FirthClusterFull
+        expr: avg(firth_fullness) > 0.75 or avg(firth_connections_fullness) > 0.75
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: The nodes have too little room left for a burst or a failure. Add nodes.
+
+      - alert: FirthCompactionBehind
+        expr: max by (table) (firth_compaction_backlog_files) > 1000
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Small files of {{ $labels.table }} are not being merged fast enough. Add nodes."
+
+      - alert: FirthCertificateExpiring
+        expr: firth_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within a week. Replace its files."
+
+      - alert: FirthReloadFailing
+        expr: firth_reload_failing == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its new certificate or token keys, and keeps the old ones. Its log says why."

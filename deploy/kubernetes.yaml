@@ -1,8 +1,9 @@
 # An example, not tested on a cluster. It expects:
-#   the Secret firth-tls: tls.crt, tls.key (PKCS#8) and ca.crt, for the names
-#     firth.lake.svc and *.firth-nodes.lake.svc
-#   the Secret firth-tokens: "secret", from `openssl rand -hex 32`
+#   the Secret firth-tls: tls.crt, tls.key and ca.crt, for the names
+#     firth.lake.svc, *.firth-nodes.lake.svc and that of the load balancer
+#   the Secret firth-tokens: "first.secret", from `openssl rand -hex 32`
 #   a role for the service account that may get, put, list and delete under the store's prefix
+# Nodes reload both Secrets when they change.
 #
 # Nodes keep nothing on disk. This is a StatefulSet only to give each pod a name that its
 # certificate covers.
@@ -17,6 +18,18 @@ spec:
   selector: { app: firth }
   ports:
     - { name: https, port: 8471 }
+    - { name: flight, port: 8472 }
+---
+# The way in from outside. Clients there cannot reach a bucket's owner, so nodes forward their writes.
+# It must pass TCP through, since clients upgrade their connections to Firth's own protocols.
+apiVersion: v1
+kind: Service
+metadata: { name: firth-external, namespace: lake }
+spec:
+  type: LoadBalancer
+  selector: { app: firth }
+  ports:
+    - { name: https, port: 443, targetPort: https }
     - { name: flight, port: 8472 }
 ---
 apiVersion: v1
@@ -50,6 +63,12 @@ spec:
       labels: { app: firth }
     spec:
       serviceAccountName: firth
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: firth }
       # Otherwise Kubernetes sets FIRTH_PORT to the Service's address, and firth reads it as --port.
       enableServiceLinks: false
       securityContext: { runAsNonRoot: true, fsGroup: 10001 }
@@ -67,7 +86,7 @@ spec:
             - { name: FIRTH_TLS_CERT, value: /tls/tls.crt }
             - { name: FIRTH_TLS_KEY, value: /tls/tls.key }
             - { name: FIRTH_TLS_CA, value: /tls/ca.crt }
-            - { name: FIRTH_TOKEN_SECRET_FILE, value: /tokens/secret }
+            - { name: FIRTH_TOKEN_KEYS, value: /tokens }
           ports:
             - { name: https, containerPort: 8471 }
             - { name: flight, containerPort: 8472 }

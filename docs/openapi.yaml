@@ -519,9 +519,9 @@ paths:
       summary: What the status page shows, for up to 64 nodes and 20 tables
       parameters:
         - { name: from, in: query, description: How many nodes to skip, schema: { type: integer } }
-        - { name: filter, in: query, description: Text in a table's name, schema: { type: string } }
+        - { name: filter, in: query, description: Text in a table's name in any case, schema: { type: string } }
       responses:
-        "200": { description: The nodes with their tables and handoffs and any damaged objects }
+        "200": { description: "Nodes, failed nodes, tables, handoffs, refusals and damage. Figures that are not `complete` are lower bounds." }
         default: { $ref: "#/components/responses/Error" }
 
   /api/access:

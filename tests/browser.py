@@ -39,8 +39,15 @@ class Browser:
         """The text of each match that is on show."""
         script = """return [...document.querySelectorAll(arguments[0])]
             .filter((node) => node.checkVisibility()).map((node) => node.innerText)"""
-        body = {"script": script, "args": [selector]}
-        return list(call("POST", f"{self.session}/execute/sync", body))
+        return list(self.run(script, selector))
+
+    def run(self, script: str, *arguments: object) -> Any:
+        return call("POST", f"{self.session}/execute/sync", {"script": script, "args": arguments})
+
+    def resize(self, width: int, height: int) -> None:
+        size = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
+        command = {"cmd": "Emulation.setDeviceMetricsOverride", "params": size}
+        call("POST", f"{self.session}/goog/cdp/execute", command)
 
     def enter(self, selector: str, text: str) -> None:
         """Types the text into an empty field, and presses Enter."""

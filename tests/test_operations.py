@@ -129,7 +129,7 @@ def test_the_status_page_shows_nodes_tables_and_imports(cluster: DevCluster, tab
         assert len(page.texts("#tables .bucket:not(.unowned)")) == 4
         rows = eventually(lambda: page.texts("#imports tr") or None, "the imports")
         assert any(re.search(r"on-the-page.*open.*0 of 3\s+0-2", row, re.DOTALL) for row in rows)
-        assert page.texts("#problem") == [""]
+        assert page.texts("#problem") == []
 
 
 def test_alerts_and_the_openapi_file_name_what_a_node_serves(
@@ -140,9 +140,10 @@ def test_alerts_and_the_openapi_file_name_what_a_node_serves(
     metrics = "".join(
         urllib.request.urlopen(f"{n.http}/metrics").read().decode() for n in cluster.nodes
     )
-    named = (ROOT / "deploy/alerts.yaml").read_text() + (ROOT / "docs/operating.md").read_text()
+    pages = ["deploy/alerts.yaml", "deploy/dashboard.json", "docs/operating.md"]
+    named = "".join((ROOT / page).read_text() for page in pages)
     for metric in re.findall(r"\bfirth_\w+", named):
-        assert re.search(rf"^{metric}[ {{]", metrics, re.MULTILINE), metric
+        assert re.search(rf"^{metric}(_count)?[ {{]", metrics, re.MULTILINE), metric
 
     paths = re.split(r"\n  (/\S+):", (ROOT / "docs/openapi.yaml").read_text())
     for path, description in zip(paths[1::2], paths[2::2], strict=True):

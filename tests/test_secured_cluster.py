@@ -110,8 +110,14 @@ def test_the_status_page_asks_for_a_token(secured: Secured) -> None:
     with browser() as page:
         page.open(secured.cluster.url)
         eventually(lambda: page.texts("#login") or None, "the question")
+        page.enter("#token", f"\u201c{secured.token('read')}\u201d")
+        eventually(lambda: "quotes" in str(page.texts("#problem")) or None, "the first refusal")
+        assert page.texts("#login")
+        page.open(secured.cluster.url)
+        eventually(lambda: page.texts("#login") or None, "the question after a reload")
+        assert page.texts("#problem") == []
         page.enter("#token", "nonsense")
-        eventually(lambda: "JWT" in page.texts("#problem")[0] or None, "the refusal")
+        eventually(lambda: "JWT" in str(page.texts("#problem")) or None, "the refusal")
         assert page.texts("#nodes") == []
 
         page.enter("#token", secured.token("read"))

@@ -8,9 +8,11 @@ import dev.firth.runtime.Json;
 import dev.firth.server.status.ClusterStatus;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,7 +20,7 @@ import picocli.CommandLine.Option;
 /** {@code firth status}. */
 @Command(
     name = "status",
-    description = "Shows damage, the nodes, the tables that lag or are busiest, and handoffs.",
+    description = "Shows trouble, the nodes, the tables that lag or are busiest, and handoffs.",
     footer = {"", "Example:", "  firth status --filter fleet. --json"})
 final class StatusCommand implements Callable<Integer> {
   @Option(
@@ -42,9 +44,15 @@ final class StatusCommand implements Callable<Integer> {
       var answer = client.api().get("/api/cluster?from=" + from + "&filter=" + Api.segment(filter));
       ClusterStatus status = Json.MAPPER.treeToValue(answer, ClusterStatus.class);
       output.print(
-          status,
+          answer,
           () ->
-              (damage(status) + nodes(status) + tables(status) + handoffs(status)).stripTrailing());
+              (outages(status)
+                      + damage(status)
+                      + refusals(status)
+                      + nodes(status)
+                      + tables(status)
+                      + handoffs(status))
+                  .stripTrailing());
     }
     return 0;
   }
@@ -57,20 +65,62 @@ final class StatusCommand implements Callable<Integer> {
         d -> List.of(d.object(), requireNonNullElse(d.table(), "-"), d.node(), d.problem()));
   }
 
+  private static String outages(ClusterStatus status) {
+    List<List<?>> rows = new ArrayList<>();
+    for (ClusterStatus.Node node : status.nodes()) {
+      if (node.storeOutage() instanceof ClusterStatus.StoreOutage outage) {
+        rows.add(
+            List.of(
+                status.store(), node.name(), Units.seconds(outage.durationMs()), outage.reason()));
+      }
+    }
+    return columns(
+        List.of("FAILING STORE", "SEEN BY", "FOR", "REASON"), rows, rows.size(), row -> row);
+  }
+
+  /** Senders choose this text, so it must not reach a terminal with control characters. */
+  private static String refusals(ClusterStatus status) {
+    return columns(
+        List.of("REFUSED WRITES", "TABLE", "CODE", "LATEST", "REASON"),
+        status.refusals(),
+        status.refusals().size(),
+        r ->
+            Stream.of(
+                    r.count(),
+                    r.table().isEmpty() ? "-" : r.table(),
+                    r.code(),
+                    Instant.ofEpochMilli(r.atMs()),
+                    r.message())
+                .map(cell -> cell.toString().replaceAll("\\p{Cc}", " "))
+                .toList());
+  }
+
   private static String nodes(ClusterStatus status) {
     return columns(
-        List.of("NODE", "URL", "STATE", "BUCKETS", "MB/S", "CORES", "OLDEST INVISIBLE"),
-        status.nodes(),
-        status.nodeCount(),
-        n ->
-            List.of(
-                n.name(),
-                n.url(),
-                n.state(),
-                n.buckets(),
-                Units.megabytes(n.bytesPerSecond()),
-                n.cores(),
-                Units.seconds(n.oldestInvisibleMs())));
+            List.of("FAILED NODE", "URL", "SINCE"),
+            status.failed(),
+            status.failed().size(),
+            n -> List.of(n.name(), n.url(), Instant.ofEpochMilli(n.atMs())))
+        + columns(
+            List.of("NODE", "URL", "STATE", "BUCKETS", "MB/S", "CORES", "FULL", "OLDEST INVISIBLE"),
+            status.nodes(),
+            status.nodeCount(),
+            StatusCommand::cellsOf);
+  }
+
+  private static List<?> cellsOf(ClusterStatus.Node node) {
+    return !node.state().equals(ClusterStatus.Node.UNREACHABLE)
+            && node.load() instanceof ClusterStatus.Load load
+        ? List.of(
+            node.name(),
+            node.url(),
+            node.state(),
+            load.buckets(),
+            Units.megabytes(load.bytesPerSecond()),
+            load.cores(),
+            Math.round(100 * load.fullness()) + "%",
+            Units.seconds(load.oldestInvisibleMs()))
+        : List.of(node.name(), node.url(), node.state(), "?", "?", "?", "?", "?");
   }
 
   private static String tables(ClusterStatus status) {
@@ -83,8 +133,8 @@ final class StatusCommand implements Callable<Integer> {
                 t.name(),
                 t.bucketCount(),
                 t.buckets().stream().map(ClusterStatus.Bucket::node).distinct().count(),
-                Units.megabytes(t.bytesPerSecond()),
-                Units.seconds(t.oldestInvisibleMs())));
+                (t.complete() ? "" : "at least ") + Units.megabytes(t.bytesPerSecond()),
+                (t.complete() ? "" : "at least ") + Units.seconds(t.oldestInvisibleMs())));
   }
 
   private static String handoffs(ClusterStatus status) {

@@ -20,6 +20,7 @@ import dev.firth.cluster.tablechange.Doubler;
 import dev.firth.cluster.tablechange.Revisions;
 import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Histogram;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
 import dev.firth.store.DamagedException;
@@ -175,6 +176,14 @@ public final class Cluster implements Writes, Owners {
   /** Whether this node is the one that holds the cluster's clock to the store's. */
   public boolean keepsTime() {
     return tends("clock");
+  }
+
+  public double fullness() {
+    return current.ingest.usage().busy();
+  }
+
+  public Histogram visibleTimes() {
+    return counters.visibleTimes();
   }
 
   public NodeStatus status() {

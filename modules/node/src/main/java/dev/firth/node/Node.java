@@ -11,6 +11,7 @@ import dev.firth.cluster.time.Timekeeper;
 import dev.firth.imports.Imports;
 import dev.firth.runtime.ClockedLoop;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Histogram;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.store.DamagedException;
@@ -31,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
  * call it only on its loop.
  */
 public final class Node {
+  private final ClusterClock clock;
   private final Storage storage;
   private final Timekeeper timekeeper;
   private final Cluster cluster;
@@ -39,7 +41,7 @@ public final class Node {
   private final Upkeep upkeep;
 
   public Node(Environment environment, NodeSettings settings) {
-    ClusterClock clock = new ClusterClock(environment.loop());
+    clock = new ClusterClock(environment.loop());
     Loop loop = new ClockedLoop(environment.loop(), clock::wallMs);
     storage = new Storage(loop, environment.store());
     cluster =
@@ -133,6 +135,23 @@ public final class Node {
 
   public CompletableFuture<BucketMap> buckets(TableName table) {
     return cluster.buckets(table);
+  }
+
+  /** The cluster's time of day. */
+  public long wallMs() {
+    return clock.wallMs();
+  }
+
+  /** How much of the node its load takes, from 0 to 1. */
+  public double fullness() {
+    return cluster.fullness();
+  }
+
+  /**
+   * How long the oldest write of each flush and rescue took to become visible. Any thread may call.
+   */
+  public Histogram visibleTimes() {
+    return cluster.visibleTimes();
   }
 
   public Storage storage() {

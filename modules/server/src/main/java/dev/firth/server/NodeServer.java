@@ -19,6 +19,7 @@ import dev.firth.server.http.ClusterTag;
 import dev.firth.server.http.HttpServer;
 import dev.firth.server.http.Upgrades;
 import dev.firth.server.ingest.Intake;
+import dev.firth.server.ingest.WriteStats;
 import dev.firth.server.net.BlockPool;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
@@ -30,6 +31,8 @@ import dev.firth.server.peer.Acquaintances;
 import dev.firth.server.peer.Introductions;
 import dev.firth.server.peer.NettyPeers;
 import dev.firth.server.status.Metrics;
+import dev.firth.server.status.NodeReports;
+import dev.firth.server.status.StoreMeter;
 import dev.firth.server.stream.Sender;
 import dev.firth.server.stream.StreamServers;
 import dev.firth.store.Storage;
@@ -71,6 +74,7 @@ public final class NodeServer implements AutoCloseable {
   private final NettyLoop loop = threads.protocol();
   private final Notice notice = new Notice(loop);
   private final Introductions introductions = Introductions.by(loop, this::identity);
+  private final StoreMeter storeMeter = new StoreMeter(loop::nowMs);
   private final NettyPeers peers;
   private final Environment environment;
   private final CompletableFuture<Void> left = new CompletableFuture<>();
@@ -89,9 +93,9 @@ public final class NodeServer implements AutoCloseable {
     environment =
         new Environment(
             loop,
-            stores.apply(threads.store()),
+            storeMeter.metered(stores.apply(threads.store())),
             threads.pulse(),
-            stores.apply(threads.pulse().events()),
+            storeMeter.metered(stores.apply(threads.pulse().events())),
             peers,
             BlockPool.SHARED);
   }
@@ -186,17 +190,26 @@ public final class NodeServer implements AutoCloseable {
 
   private void listen(Node served, Acquaintances acquaintances, @Nullable SharedRules rules)
       throws IOException {
-
     BodyBudget bodies = new BodyBudget(settings.bodyBytes(), loop::nowMs);
     Connections connections = new Connections(settings.connections(), loop::nowMs);
-    Metrics metrics = new Metrics(bodies, connections);
     Intake intake =
         onLoop(() -> new Intake(loop, served.writes(), served::catalog, threads.parsers(), bodies));
+    Metrics metrics = new Metrics(loop, served, settings, intake, connections, storeMeter);
+    NodeReports reports =
+        onLoop(() -> new NodeReports(loop, peers, served, intake.stats(), storeMeter));
     Routes routes =
         onLoop(
             () ->
                 new Routes(
-                    loop, served, peers, intake, metrics, notice, threads::trouble, this::drain));
+                    loop,
+                    served,
+                    peers,
+                    intake,
+                    reports,
+                    metrics,
+                    notice,
+                    threads::trouble,
+                    this::drain));
     new AccessApi(loop, rules).addTo(routes.router());
     FlightServer puts = new FlightServer(threads, intake, gate, bodies, connections);
     Upgrades upgrades = onLoop(() -> upgrades(served, intake, bodies, puts));
@@ -231,9 +244,13 @@ public final class NodeServer implements AutoCloseable {
 
   private Upgrades upgrades(Node served, Intake intake, BodyBudget bodies, FlightServer puts) {
     StreamServers streams =
-        new StreamServers(threads.streams(), loop, served.writes(), intake.targets(), bodies);
+        new StreamServers(
+            threads.streams(), loop, served.writes(), intake.targets(), bodies, intake.stats());
+    // A forwarded write is counted by the node that its client sent it to.
+    WriteStats unreported = new WriteStats(loop::wallMs);
     StreamServers forwarded =
-        new StreamServers(threads.forwarded(), loop, served.writes(), intake.targets(), bodies);
+        new StreamServers(
+            threads.forwarded(), loop, served.writes(), intake.targets(), bodies, unreported);
     return new Upgrades(
         Map.of(
             Frames.PROTOCOL,

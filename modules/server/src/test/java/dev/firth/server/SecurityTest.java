@@ -272,6 +272,39 @@ class SecurityTest {
         .allMatch(ms -> ms > 900);
   }
 
+  @Test
+  void metricsCountTheWritesOfEachWayIn() throws Exception {
+    String robot = TOKENS.mint(Set.of(WRITE), List.of("*"), "r1", Instant.now().plusSeconds(600));
+    String refused =
+        "firth_refused_writes_total{code=\"forbidden\",retry=\"false\",table=\"" + TABLE + "\"}";
+    for (int node = 0; node < 2; node++) {
+      double refusals = total(refused);
+      double acks = total("firth_write_ack_seconds_count");
+
+      outcomes(node, robot, "r1", "r2");
+      outcomes(node, robot, "r1", "r1");
+
+      assertThat(total(refused)).isEqualTo(refusals + 3);
+      // A client that loses patience sends again, and is acknowledged twice.
+      assertThat(total("firth_write_ack_seconds_count")).isGreaterThanOrEqualTo(acks + 3);
+    }
+    while (total("firth_write_visible_seconds_sum") == 0) {
+      Thread.sleep(20);
+    }
+    assertThat(total("firth_store_requests_total{operation=\"putIf\",outcome=\"ok\"}"))
+        .isPositive();
+  }
+
+  private static double total(String series) throws Exception {
+    String[] reader = bearer(token(READ, "*"));
+    return (cluster.send(0, "GET", "/metrics", "", reader).text()
+            + cluster.send(1, "GET", "/metrics", "", reader).text())
+        .lines()
+        .filter(line -> line.startsWith(series + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+        .sum();
+  }
+
   /** Tells both nodes, so that there is nothing to wait for. */
   private static void limit(String key, int bytesPerSecond) throws Exception {
     String body = "{\"bytes_per_second\": " + bytesPerSecond + "}";

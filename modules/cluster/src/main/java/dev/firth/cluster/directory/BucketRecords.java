@@ -52,8 +52,16 @@ public final class BucketRecords {
   /** Marks that were read before a swap, so that the new owner can raise them without a read. */
   private final Map<String, Marks.Mark> marksSeen = new HashMap<>();
 
+  /** The nonce of the last record that this node has tried to put under each key. */
+  private final Map<String, String> nonces = new HashMap<>();
+
   public BucketRecords(Context context) {
     this.context = context;
+  }
+
+  /** Whether this node wrote the record, and not another whose swap came first. */
+  public boolean isOwnWork(Read read) {
+    return read.record().nonce().equals(nonces.get(key(read.table(), read.bucket())));
   }
 
   /** The record of a bucket that is known to have had an owner. */
@@ -218,6 +226,7 @@ public final class BucketRecords {
     BucketRecord next =
         new BucketRecord(
             Records.FORMAT, epoch, context.loop().nonce(), owner, closed, ids, buckets, tails);
+    nonces.put(key(from.table(), from.bucket()), next.nonce());
     return context
         .storage()
         .swap(key(from.table(), from.bucket()), from.etag(), Json.write(next))

@@ -71,7 +71,7 @@ public final class InheritedRows {
   }
 
   /** The age of the oldest row, or 0. */
-  long ageMs() {
+  public long ageMs() {
     long nowMs = context.loop().nowMs();
     return buckets.values().stream().mapToLong(found -> nowMs - found.sinceMs()).max().orElse(0);
   }

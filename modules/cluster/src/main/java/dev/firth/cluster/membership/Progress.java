@@ -53,6 +53,11 @@ public record Progress(
         decisions);
   }
 
+  Progress asDraining() {
+    return new Progress(
+        position, replayStart, holdings, load, usage, true, heirsBusy, clock, decisions);
+  }
+
   Progress withHeirs(Map<String, Integer> busy) {
     return new Progress(
         position, replayStart, holdings, load, usage, draining, busy, clock, decisions);

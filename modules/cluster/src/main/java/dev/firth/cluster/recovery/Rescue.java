@@ -106,7 +106,10 @@ final class Rescue {
   }
 
   void recovered(String incarnation, TableRef table) {
-    oldestWallMs.getOrDefault(incarnation, new HashMap<>()).remove(table);
+    Long loggedMs = oldestWallMs.getOrDefault(incarnation, new HashMap<>()).remove(table);
+    if (loggedMs != null) {
+      context.counters().visibleTimes().observe(context.loop().wallMs() - loggedMs);
+    }
   }
 
   void forgetExcept(List<String> incarnations) {

@@ -339,7 +339,8 @@ final class SealedLog {
                     i -> handOn(table, left.get(i), ids.get(i), head)))
         .thenApply(
             swapped -> {
-              handedOn += swapped.size();
+              handedOn +=
+                  (int) swapped.stream().filter(tools.directory().records()::isOwnWork).count();
               tools.directory().news().announce(swapped);
               return swapped;
             });

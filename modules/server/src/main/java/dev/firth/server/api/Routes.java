@@ -59,6 +59,7 @@ public final class Routes {
       Node node,
       Peers peers,
       Intake intake,
+      NodeReports reports,
       Metrics metrics,
       Notice notice,
       Supplier<Optional<String>> trouble,
@@ -69,12 +70,13 @@ public final class Routes {
     this.trouble = trouble;
     reads = new Reads(loop, intake.budget().limit() / 4);
     bodies = new JsonBodies(loop, 2 * intake.budget().limit());
-    reports = new NodeReports(loop, peers, node::status);
+    this.reports = reports;
+    router.onRefusedWrite(intake.stats()::refused);
     addTables(intake);
     mount("/iceberg/**", Scope.ADMIN, CATALOG_COPIES, path -> path, node::catalog);
     mount(
         "/api/imports/**", Scope.IMPORT, 1, path -> path.stream().limit(1).toList(), node::imports);
-    addStatus(new ClusterSurvey(peers), metrics);
+    addStatus(new ClusterSurvey(loop, peers, node, reports), metrics);
     Router.Endpoint draining =
         json(
             (_, caller) -> {
@@ -137,8 +139,7 @@ public final class Routes {
         "/metrics",
         (_, caller, io) -> {
           caller.require(Scope.READ, null);
-          return Futures.callOn(loop, node::status)
-              .thenCompose(status -> Futures.callOn(io, () -> metrics.render(status)));
+          return metrics.scrape(io);
         });
     json(
         "GET",
@@ -154,8 +155,7 @@ public final class Routes {
           caller.require(Scope.READ, null);
           int from = firstNode(request);
           String filter = request.query().getOrDefault("filter", "");
-          return reads.run(
-              Reads.Kind.OTHER, List.of(), request, () -> survey.take(node.status(), from, filter));
+          return reads.run(Reads.Kind.OTHER, List.of(), request, () -> survey.take(from, filter));
         });
   }
 
@@ -193,8 +193,7 @@ public final class Routes {
         AuditedCalls.around(
             (sent, caller, _) -> {
               boolean isRead = sent.method().equals("GET") || sent.method().equals("HEAD");
-              // The handler words the refusal, and is given nothing that it could parse before
-              // that.
+              // The handler words the refusal, and gets nothing to parse before that.
               ApiRequest request =
                   !isRead && caller.allowsAnywhere(forBodies) ? sent : withoutBody(sent);
               Supplier<CompletableFuture<ApiResponse>> work = () -> handler.get().handle(request);

@@ -99,6 +99,11 @@ public final class WriteApi implements Router.Upload {
             })
         .whenComplete((_, _) -> memory.release())
         .exceptionally(error -> Receipt.refused(id.text(), Refusals.of(error)))
+        .thenApply(
+            receipt ->
+                isQuestion(request)
+                    ? receipt
+                    : intake.stats().answered(request.path().getFirst(), receipt))
         .thenApply(receipt -> ApiResponse.json(receipt.httpStatus(), receipt));
   }
 
@@ -111,6 +116,11 @@ public final class WriteApi implements Router.Upload {
         : intake
             .expand(compression, ByteBuffer.wrap(request.body()), Limits.WRITE_BYTES, memory)
             .whenCompleteAsync((_, _) -> {}, io);
+  }
+
+  /** A comparison's "not found" is an answer, and no refusal of a write. */
+  private static boolean isQuestion(ApiRequest request) {
+    return request.query().getOrDefault("compare", "").equals("true");
   }
 
   /** The IETF's Idempotency-Key is a string in quotes, as in RFC 8941. */

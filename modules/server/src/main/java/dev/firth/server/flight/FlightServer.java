@@ -3,6 +3,7 @@ package dev.firth.server.flight;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.auth.Gate;
 import dev.firth.server.ingest.Intake;
+import dev.firth.server.ingest.WriteStats;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
 import dev.firth.server.net.Refusals;
@@ -142,6 +143,7 @@ public final class FlightServer {
           connections.seatCall(
               CALL_BYTES, () -> home.execute(() -> inbox.abort(Connections.full())));
     } catch (FirthException e) {
+      intake.stats().refused(WriteStats.NO_TABLE, e);
       call.close(Results.statusOf(e), new Metadata());
       return new ServerCall.Listener<>() {};
     }
@@ -166,7 +168,7 @@ public final class FlightServer {
       Connections.@Nullable Seat seat,
       boolean withNotes) {
     EventExecutor home = threads.currentIo();
-    Results results = new Results(call, budget, home);
+    Results results = new Results(call, budget, intake.stats(), home);
     inbox.open(results, seat);
     Notes notes = withNotes ? new Notes(results, intake, home, inbox) : null;
     PutStream stream = new PutStream(results, intake, caller, home, inbox, notes);

@@ -113,6 +113,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   private void take(Data data) {
     if (table == null) {
       table = FlightMessages.table(data.descriptor());
+      results.setTable(table);
     }
     caller.require(Scope.WRITE, table);
     switch (data.type()) {

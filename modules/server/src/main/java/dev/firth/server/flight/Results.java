@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.firth.runtime.Json;
 import dev.firth.server.ingest.Receipt;
+import dev.firth.server.ingest.WriteStats;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -38,7 +40,7 @@ final class Results {
     }
 
     void fill(Receipt value) {
-      receipt = value;
+      receipt = stats.answered(table, value);
       listedRows += value.badRows().size();
       bytesInFlight -= bytes;
       writesInFlight--;
@@ -54,6 +56,7 @@ final class Results {
 
   private final ServerCall<byte[], byte[]> call;
   private final BodyBudget.Claim unread;
+  private final WriteStats stats;
   private final Queue<Slot> slots = new ArrayDeque<>(2);
   private final Queue<Object> notes = new ArrayDeque<>(0);
   private long bytesInFlight;
@@ -66,13 +69,20 @@ final class Results {
   private @Nullable Status ending;
   private boolean closed;
   private boolean spoken;
+  private String table = WriteStats.NO_TABLE;
 
-  Results(ServerCall<byte[], byte[]> call, BodyBudget budget, Executor home) {
+  Results(ServerCall<byte[], byte[]> call, BodyBudget budget, WriteStats stats, Executor home) {
+    this.stats = stats;
     this.call = call;
     unread = budget.openFor(() -> home.execute(this::closeAsUnread));
     // gRPC keeps this much for a sender that does not read, and it is not charged to the budget.
     call.setOnReadyThreshold(UNCHARGED_BYTES);
     call.sendHeaders(new Metadata());
+  }
+
+  /** Names the table under which refusals are counted. */
+  void setTable(TableName name) {
+    table = name.toString();
   }
 
   Slot reserve(long bytes) {
@@ -113,14 +123,22 @@ final class Results {
   /** Closes the call once every batch so far has its result: well, or with this failure. */
   void end(@Nullable FirthException failure) {
     if (ending == null || ending.isOk()) {
-      ending = failure == null ? Status.OK : statusOf(failure);
+      ending = failure == null ? Status.OK : counted(failure);
     }
     pace();
   }
 
   /** Closes the call now. The outcome of the batches that have no result yet is unknown. */
   void abort(Throwable error) {
-    close(statusOf(Refusals.of(error)));
+    FirthException failure = Refusals.of(error);
+    if (!closed) {
+      close(counted(failure));
+    }
+  }
+
+  private Status counted(FirthException failure) {
+    stats.refused(table, failure);
+    return statusOf(failure);
   }
 
   void cancelled() {

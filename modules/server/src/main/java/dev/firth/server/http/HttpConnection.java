@@ -5,11 +5,13 @@ import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.auth.Gate;
+import dev.firth.server.ingest.WriteStats;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Frames;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -50,6 +52,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Incoming incoming;
   private boolean upgrading;
 
+  /**
+   * The table of the request that is being read, if it is a write. Without a token, its name is not
+   * believed.
+   */
+  private @Nullable String writtenTable;
+
   HttpConnection(
       Router router,
       Upgrades upgrades,
@@ -88,7 +96,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void refuse(HttpRequest head, Throwable error, boolean last) {
     dropIncoming();
-    FullHttpResponse refusal = Responses.error(head, error);
+    FirthException reason = Refusals.of(error);
+    if (writtenTable != null) {
+      router.refusedWrite(writtenTable, reason);
+      writtenTable = null;
+    }
+    FullHttpResponse refusal = Responses.error(head, reason);
     // A sender that waits for leave may or may not send its body, so the next byte is ambiguous.
     if (last
         || HttpUtil.is100ContinueExpected(head)
@@ -128,6 +141,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         headers.get(HttpHeaderNames.HOST, ""), headers.get(HttpHeaderNames.ORIGIN));
     String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
     if (Upgrades.isFor(head)) {
+      writtenTable = headers.contains(Frames.NODE_HEADER) ? null : WriteStats.NO_TABLE;
       if (!responses.isEmpty()) {
         throw new FirthException(ErrorCode.INVALID, "An upgrade cannot follow unanswered requests");
       }
@@ -138,10 +152,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     Router.Match route = router.find(head.method().name(), Uris.segments(head));
+    boolean isWrite = route.endpoint() instanceof Router.Upload;
+    writtenTable = isWrite ? WriteStats.NO_TABLE : null;
     if (inLobby && route.needsToken()) {
       throw Connections.full();
     }
     Caller caller = route.needsToken() ? gate.identify(authorization) : Caller.NOBODY;
+    writtenTable = isWrite ? route.arguments().getFirst() : null;
     if (!(route.endpoint() instanceof Router.Upload)
         && !headers
             .get(HttpHeaderNames.CONTENT_ENCODING, "identity")
@@ -229,6 +246,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             () -> !context.channel().isActive());
     CompletableFuture<ApiResponse> answer =
         request.endpoint().handle(parsed, request.caller(), context.executor());
+    writtenTable = null;
     incoming = null;
     ResponseQueue.Slot slot =
         request.route().endpoint() instanceof Router.Upload

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what serves a method and a path. It is filled before the server starts. */
@@ -68,6 +69,19 @@ public final class Router {
   }
 
   private final List<Route> routes = new ArrayList<>();
+  private BiConsumer<String, FirthException> refusedWrites = (_, _) -> {};
+
+  /**
+   * Sets who is told, with the table, of a write or a stream that is refused before any endpoint
+   * has answered it.
+   */
+  public void onRefusedWrite(BiConsumer<String, FirthException> listener) {
+    refusedWrites = listener;
+  }
+
+  void refusedWrite(String table, FirthException refusal) {
+    refusedWrites.accept(table, refusal);
+  }
 
   /** In a pattern, a star is one segment and two are all the rest. A star is also any method. */
   public void add(String method, String pattern, Endpoint endpoint) {

@@ -49,6 +49,7 @@ public final class Intake {
   private final BodyBudget budget;
   private final Swelling swelling;
   private final Targets targets;
+  private final WriteStats stats;
   private final Crowds crowds = new Crowds();
   private final FirstTries firstTries = new FirstTries(this);
   private final SchemaEvolution evolution;
@@ -64,6 +65,7 @@ public final class Intake {
     this.writes = writes;
     this.parsers = parsers;
     swelling = new Swelling(Math.clamp(budget.limit() / (2L * Limits.WRITE_BYTES), 1, 1024));
+    stats = new WriteStats(loop::wallMs);
     targets = new Targets(loop, writes);
     evolution = new SchemaEvolution(this, loop, catalog);
   }
@@ -74,6 +76,10 @@ public final class Intake {
 
   public SchemaEvolution evolution() {
     return evolution;
+  }
+
+  public WriteStats stats() {
+    return stats;
   }
 
   public Targets targets() {
@@ -218,6 +224,7 @@ public final class Intake {
     final CompletableFuture<Answer> result = new CompletableFuture<>();
     final int bytes;
     private final Executor io;
+    private final long submittedMs = loop.nowMs();
     private @Nullable Request request;
 
     Submission(Request request, Executor io) {
@@ -238,6 +245,9 @@ public final class Intake {
     }
 
     private void answered(Answer answer) {
+      if (answer instanceof Answer.Ack) {
+        stats.ackTimes().observe(loop.nowMs() - submittedMs);
+      }
       io.execute(() -> result.complete(answer));
     }
   }

@@ -1,5 +1,7 @@
 package dev.firth.server.status;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.firth.server.ingest.WriteStats;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,46 +9,83 @@ import org.jspecify.annotations.Nullable;
  * What the status page and {@code firth status} show. Its figures cover the nodes listed, which on
  * a large cluster are one page of them.
  *
+ * @param store the URI of the cluster's prefix
  * @param from the position of the first node listed, in order of name
- * @param tableCount how many of the listed nodes' tables match the filter
+ * @param failed the nodes that have left the cluster without a drain, and have not come back
+ * @param complete false while a node may hold writes that no figure counts
+ * @param tableCount how many tables match the filter
+ * @param catalogRead false if tables without an owner may be missing
  * @param tables those that lag, then the busiest
  * @param stepMs the time between the points of a table's history
+ * @param refusals the final ones first, and then the latest
  */
 public record ClusterStatus(
     String servedBy,
+    long atMs,
+    String store,
     int nodeCount,
     int from,
     List<Node> nodes,
+    List<FailedNode> failed,
+    boolean complete,
     int tableCount,
+    boolean catalogRead,
     List<Table> tables,
     long stepMs,
     List<Handoff> handoffs,
-    List<Damage> damage) {
+    List<Damage> damage,
+    List<WriteStats.Refused> refusals) {
 
   /**
-   * One node.
+   * One member.
    *
    * @param state {@code ready}, {@code not ready} or {@code unreachable}
-   * @param cores the CPU that it has used lately
+   * @param load null if it is unreachable
    */
   public record Node(
       String name,
       String url,
       String state,
+      @JsonUnwrapped @Nullable Load load,
+      @Nullable StoreOutage storeOutage) {
+    public static final String UNREACHABLE = "unreachable";
+  }
+
+  /**
+   * What a node says that it is doing.
+   *
+   * @param cores the CPU that it has used lately
+   * @param fullness from 0 to 1, as placement judges it
+   */
+  public record Load(
       double cores,
+      double fullness,
       int buckets,
       long bytesPerSecond,
       long oldestInvisibleMs,
       long bufferedBytes) {}
 
-  /** One table. Histories are oldest first, and buckets that no listed node owns are absent. */
+  /** For how long none of a node's reads, or none of its writes, has succeeded. */
+  public record StoreOutage(long durationMs, String reason) {}
+
+  /** A node that others have taken over. */
+  public record FailedNode(String name, String url, long atMs) {}
+
+  /**
+   * One table. Histories are oldest first, with null where an owner's part is not known.
+   *
+   * @param bucketCount 0 if no owner has answered
+   * @param complete false if the rate and the lag are only lower bounds
+   * @param buckets those whose owners have answered
+   */
   public record Table(
       String name,
       int bucketCount,
+      boolean complete,
       long bytesPerSecond,
       long oldestInvisibleMs,
-      List<Long> rateHistory,
-      List<Long> lagHistory,
+      List<@Nullable Long> rateHistory,
+      List<@Nullable Long> lagHistory,
       List<Bucket> buckets) {}
 
   /**

@@ -1,142 +1,254 @@
 package dev.firth.server.status;
 
 import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.toSet;
 
 import dev.firth.cluster.Member;
-import dev.firth.cluster.NodeStatus;
+import dev.firth.node.Node;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
+import dev.firth.server.ingest.WriteStats.Refused;
+import dev.firth.server.status.ClusterStatus.Bucket;
 import dev.firth.server.status.ClusterStatus.Damage;
 import dev.firth.server.status.ClusterStatus.Handoff;
-import dev.firth.server.status.ClusterStatus.Node;
 import dev.firth.server.status.ClusterStatus.Table;
 import dev.firth.server.status.NodeReports.Detail;
-import dev.firth.server.status.NodeReports.Question;
+import dev.firth.server.status.NodeReports.DetailQuestion;
 import dev.firth.server.status.NodeReports.Summary;
-import java.util.ArrayList;
+import dev.firth.server.status.NodeReports.SummaryQuestion;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongBinaryOperator;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Gathers a {@link ClusterStatus}, only when somebody asks, and at a cost that does not grow with
- * the cluster: it asks one page of nodes for their tables, and then for the detail of a few.
+ * the cluster: it asks one page of nodes for their tables, and then for the detail of a few. Used
+ * on the loop.
  */
 public final class ClusterSurvey {
+  static final long PATIENCE_MS = 1_000;
   private static final int NODES = 64;
   private static final int TABLES = 20;
   private static final int HANDOFFS = 20;
-  private static final long PATIENCE_MS = 1_000;
-  private static final String UNREACHABLE = "unreachable";
+  private static final int REFUSALS = 20;
+
+  /** The nodes that are asked, among all of the roster's incarnations. */
+  private record Page(List<Member> roster, int nodeCount, int from, List<Member> nodes) {
+    boolean hasEveryNode() {
+      return nodes.size() == nodeCount;
+    }
+
+    /** A node that has been restarted cannot answer for its earlier incarnation. */
+    boolean hasUnaskedIncarnation() {
+      Set<String> urls = nodes.stream().map(Member::url).collect(toSet());
+      return roster.stream()
+          .anyMatch(member -> urls.contains(member.url()) && !nodes.contains(member));
+    }
+
+    Set<String> namesOnOtherPages() {
+      Set<String> names = new HashSet<>();
+      roster.forEach(member -> names.add(member.name()));
+      nodes.forEach(member -> names.remove(member.name()));
+      return names;
+    }
+  }
 
   private final Peers peers;
+  private final Node node;
+  private final NodeReports own;
+  private final CatalogNames catalog;
+  private final FailedNodes failures;
 
-  public ClusterSurvey(Peers peers) {
+  public ClusterSurvey(Loop loop, Peers peers, Node node, NodeReports own) {
     this.peers = peers;
+    this.node = node;
+    this.own = own;
+    catalog = new CatalogNames(loop, node::tables);
+    failures = new FailedNodes(loop, node.storage());
   }
 
-  public CompletableFuture<ClusterStatus> take(NodeStatus own, int from, String filter) {
-    List<Member> all = distinctNodes(own);
-    return Futures.map(all.stream().skip(from).limit(NODES).toList(), node -> summary(node, filter))
-        .thenCompose(summaries -> complete(own.self().name(), all.size(), from, summaries));
-  }
-
-  private CompletableFuture<ClusterStatus> complete(
-      String self, int nodeCount, int from, List<Summary> summaries) {
-    List<Node> nodes = summaries.stream().map(Summary::node).toList();
-    List<Table> tables = merge(summaries.stream().flatMap(summary -> summary.tables().stream()));
-    List<Table> shown = tables.stream().sorted(NodeReports.BY_INTEREST).limit(TABLES).toList();
-    List<Handoff> handoffs =
-        summaries.stream()
-            .flatMap(summary -> summary.handoffs().stream())
-            .sorted(comparing(Handoff::atMs).reversed())
-            .limit(HANDOFFS)
-            .toList();
-    return details(shown, nodes)
-        .thenApply(details -> merge(Stream.concat(shown.stream(), details)))
-        .thenApply(
-            full ->
-                new ClusterStatus(
-                    self,
-                    nodeCount,
-                    from,
-                    nodes,
-                    tables.size(),
-                    full,
-                    History.STEP_MS,
-                    handoffs,
-                    damage(summaries)));
-  }
-
-  private static List<Damage> damage(List<Summary> summaries) {
-    Map<String, Damage> distinct = new TreeMap<>();
-    for (Summary summary : summaries) {
-      summary.damage().forEach(d -> distinct.putIfAbsent(d.object() + " " + d.table(), d));
-    }
-    return List.copyOf(distinct.values());
+  public CompletableFuture<ClusterStatus> take(int from, String filter) {
+    List<Member> roster = own.members();
+    List<Member> all = inPageOrder(roster, own.latest().self());
+    Page page = new Page(roster, all.size(), from, all.stream().skip(from).limit(NODES).toList());
+    return Futures.both(
+        askAll(
+            page.nodes().stream().map(Member::url).toList(),
+            NodeReports.SUMMARY,
+            new SummaryQuestion(filter),
+            Summary.class),
+        catalog.get(),
+        (summaries, names) ->
+            complete(
+                page,
+                summaries,
+                tables(summaries, names.orElse(List.of()), filter),
+                names.isPresent()));
   }
 
   /** Two incarnations may share an address for a moment, and only one of them can answer. */
-  private static List<Member> distinctNodes(NodeStatus own) {
+  static List<Member> inPageOrder(List<Member> members, Member self) {
     Map<String, Member> byUrl = new LinkedHashMap<>();
-    own.members().forEach(member -> byUrl.put(member.url(), member));
-    byUrl.put(own.self().url(), own.self());
+    members.forEach(member -> byUrl.put(member.url(), member));
+    byUrl.put(self.url(), self);
     return byUrl.values().stream()
         .sorted(comparing((Member member) -> member.name().length()).thenComparing(Member::name))
         .toList();
   }
 
-  private CompletableFuture<Summary> summary(Member node, String filter) {
-    Node silent = new Node(node.name(), node.url(), UNREACHABLE, 0, 0, 0, 0, 0);
-    return ask(node.url(), NodeReports.SUMMARY, new Question(filter, List.of()), Summary.class)
-        .exceptionally(_ -> new Summary(silent, List.of(), List.of(), List.of()));
+  private CompletableFuture<ClusterStatus> complete(
+      Page page, List<Summary> summaries, List<TableLoad> tables, boolean catalogRead) {
+    List<ClusterStatus.Node> nodes =
+        page.nodes().stream().map(member -> stateOf(member, summaries)).toList();
+    boolean complete =
+        !page.hasUnaskedIncarnation()
+            && nodes.stream().allMatch(one -> one.state().equals(NodeReports.READY));
+    return detailed(
+            tables.stream().limit(TABLES).toList(),
+            page,
+            summaries,
+            complete && page.hasEveryNode())
+        .thenCombine(
+            failures.among(all(summaries, Summary::departures).toList(), page.roster()),
+            (shown, failed) ->
+                new ClusterStatus(
+                    own.latest().self().name(),
+                    node.wallMs(),
+                    node.storage().uri(""),
+                    page.nodeCount(),
+                    page.from(),
+                    nodes,
+                    failed,
+                    complete,
+                    tables.size(),
+                    catalogRead,
+                    shown,
+                    History.STEP_MS,
+                    all(summaries, Summary::handoffs)
+                        .sorted(comparing(Handoff::atMs).reversed())
+                        .limit(HANDOFFS)
+                        .toList(),
+                    damage(summaries),
+                    refusals(summaries)));
   }
 
-  private CompletableFuture<Stream<Table>> details(List<Table> shown, List<Node> nodes) {
-    Question question = new Question("", shown.stream().map(Table::name).toList());
-    return Futures.map(
-            nodes.stream().filter(node -> !node.state().equals(UNREACHABLE)).toList(),
-            node ->
-                ask(node.url(), NodeReports.DETAIL, question, Detail.class)
-                    .exceptionally(_ -> new Detail(List.of())))
-        .thenApply(details -> details.stream().flatMap(detail -> detail.tables().stream()));
+  private static ClusterStatus.Node stateOf(Member member, List<Summary> summaries) {
+    return summaries.stream()
+        .map(Summary::node)
+        .filter(answer -> answer.url().equals(member.url()))
+        .findAny()
+        .orElseGet(
+            () ->
+                new ClusterStatus.Node(
+                    member.name(), member.url(), ClusterStatus.Node.UNREACHABLE, null, null));
   }
 
-  private <T> CompletableFuture<T> ask(
-      String url, String operation, Question question, Class<T> type) {
-    return peers
-        .call(url, operation, Json.write(question), PATIENCE_MS)
-        .thenApply(bytes -> Json.read(bytes, type));
+  /** Every table that matches, the most interesting first. */
+  private static List<TableLoad> tables(
+      List<Summary> summaries, List<String> names, String filter) {
+    Map<String, TableLoad> tables = new HashMap<>();
+    all(summaries, Summary::tables)
+        .forEach(part -> tables.merge(part.name(), part, TableLoad::plus));
+    names.stream()
+        .filter(name -> TableLoad.matches(name, filter))
+        .forEach(name -> tables.computeIfAbsent(name, TableLoad::none));
+    Map<String, Long> recent = new HashMap<>();
+    summaries.forEach(
+        summary ->
+            summary.recentRates().forEach((name, rate) -> recent.merge(name, rate, Math::max)));
+    return tables.values().stream().sorted(TableLoad.byInterest(recent)).toList();
   }
 
-  private static List<Table> merge(Stream<Table> parts) {
-    Map<String, Table> tables = new LinkedHashMap<>();
-    parts.forEachOrdered(part -> tables.merge(part.name(), part, ClusterSurvey::add));
-    return List.copyOf(tables.values());
+  private CompletableFuture<List<Table>> detailed(
+      List<TableLoad> shown, Page page, List<Summary> summaries, boolean allAnswered) {
+    // The samples of the latest step may still be on their way.
+    long lastStep = (node.wallMs() - History.STEP_MS / 2) / History.STEP_MS;
+    DetailQuestion question =
+        new DetailQuestion(
+            shown.stream().map(TableLoad::name).collect(toSet()),
+            summaries.stream().map(Summary::source).collect(toSet()),
+            lastStep);
+    Set<String> elsewhere = page.namesOnOtherPages();
+    return askAll(
+            summaries.stream().map(summary -> summary.node().url()).toList(),
+            NodeReports.DETAIL,
+            question,
+            Detail.class)
+        .thenApply(
+            details ->
+                shown.stream()
+                    .map(load -> tableOf(load, details, elsewhere, allAnswered))
+                    .toList());
   }
 
-  private static Table add(Table a, Table b) {
+  private static Table tableOf(
+      TableLoad load, List<Detail> details, Set<String> elsewhere, boolean allAnswered) {
+    List<Bucket> buckets =
+        all(details, detail -> detail.buckets().getOrDefault(load.name(), List.of())).toList();
+    History.Chart chart =
+        History.chart(
+            all(details, Detail::series)
+                .filter(
+                    series ->
+                        series.table().equals(load.name())
+                            && !elsewhere.contains(series.source().node()))
+                .toList(),
+            (int)
+                buckets.stream()
+                    .filter(bucket -> bucket.epoch() > 1)
+                    .map(Bucket::bucket)
+                    .distinct()
+                    .count());
+    boolean complete = allAnswered || load.owned() >= Math.max(1, load.bucketCount());
     return new Table(
-        a.name(),
-        Math.max(a.bucketCount(), b.bucketCount()),
-        a.bytesPerSecond() + b.bytesPerSecond(),
-        Math.max(a.oldestInvisibleMs(), b.oldestInvisibleMs()),
-        combine(a.rateHistory(), b.rateHistory(), Long::sum),
-        combine(a.lagHistory(), b.lagHistory(), Math::max),
-        Stream.concat(a.buckets().stream(), b.buckets().stream()).toList());
+        load.name(),
+        load.bucketCount(),
+        complete,
+        load.bytesPerSecond(),
+        load.lagMs(),
+        chart.bytesPerSecond(),
+        chart.lagMs(),
+        buckets);
   }
 
-  /** {@code a} is empty, or as long as {@code b}. */
-  private static List<Long> combine(List<Long> a, List<Long> b, LongBinaryOperator operator) {
-    List<Long> result = new ArrayList<>(b);
-    for (int i = 0; i < a.size(); i++) {
-      result.set(i, operator.applyAsLong(a.get(i), b.get(i)));
-    }
-    return result;
+  private static List<Damage> damage(List<Summary> summaries) {
+    Map<String, Damage> distinct = new TreeMap<>();
+    all(summaries, Summary::damage)
+        .forEach(d -> distinct.putIfAbsent(d.object() + " " + d.table(), d));
+    return List.copyOf(distinct.values());
+  }
+
+  private static List<Refused> refusals(List<Summary> summaries) {
+    Map<String, Refused> sums = new HashMap<>();
+    all(summaries, Summary::refusals)
+        .forEach(one -> sums.merge(one.code() + " " + one.table(), one, Refused::plus));
+    return sums.values().stream().sorted(NodeReports.BY_URGENCY).limit(REFUSALS).toList();
+  }
+
+  private static <A, T> Stream<T> all(List<A> answers, Function<A, List<T>> part) {
+    return answers.stream().flatMap(answer -> part.apply(answer).stream());
+  }
+
+  /** The answers of the nodes that give one in time. */
+  private <T> CompletableFuture<List<T>> askAll(
+      List<String> urls, String operation, Object question, Class<T> type) {
+    byte[] request = Json.write(question);
+    return Futures.map(
+            urls,
+            url ->
+                peers
+                    .call(url, operation, request, PATIENCE_MS)
+                    .thenApply(bytes -> List.of(Json.read(bytes, type)))
+                    .exceptionally(_ -> List.of()))
+        .thenApply(answers -> all(answers, Function.identity()).toList());
   }
 }

@@ -4,155 +4,245 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.cluster.NodeStatus;
 import dev.firth.cluster.NodeStatus.Compaction;
+import dev.firth.node.Node;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Histogram;
+import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.ApiResponse;
-import dev.firth.server.net.BodyBudget;
+import dev.firth.server.ServerSettings;
+import dev.firth.server.auth.ReloadedFiles;
+import dev.firth.server.ingest.Intake;
+import dev.firth.server.ingest.WriteStats;
 import dev.firth.server.net.Connections;
+import dev.firth.server.net.Tls;
+import dev.firth.wire.ErrorCode;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
-import io.prometheus.metrics.model.snapshots.MetricSnapshot;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
-/** A node's status in Prometheus's format. Any thread may call. */
+/** A node's figures in Prometheus's format. Any thread may call. */
 public final class Metrics {
-  private static final String PREFIX = "firth_";
-
   /** Each label value is a series, and a store that has been emptied has thousands of findings. */
   private static final int NAMED_DAMAGE = 100;
 
-  private final BodyBudget bodies;
+  private final Loop loop;
+  private final Node node;
+  private final ServerSettings settings;
+  private final Intake intake;
   private final Connections connections;
+  private final StoreMeter store;
 
-  public Metrics(BodyBudget bodies, Connections connections) {
+  public Metrics(
+      Loop loop,
+      Node node,
+      ServerSettings settings,
+      Intake intake,
+      Connections connections,
+      StoreMeter store) {
+    this.loop = loop;
+    this.node = node;
+    this.settings = settings;
+    this.intake = intake;
     this.connections = connections;
-    this.bodies = bodies;
+    this.store = store;
   }
 
-  public ApiResponse render(NodeStatus status) throws IOException {
-    List<MetricSnapshot> all = new ArrayList<>(gauges(status));
-    status.counters().forEach((name, value) -> all.add(counter(name, value)));
-    Jvm.REGISTRY.scrape().forEach(all::add);
-    ByteArrayOutputStream text = new ByteArrayOutputStream();
-    PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
+  /** Reads the node's state on its loop, and writes the text on {@code io}. */
+  public CompletableFuture<ApiResponse> scrape(Executor io) {
+    return Futures.both(
+        Futures.callOn(loop, node::status),
+        Futures.callOn(loop, node::fullness),
+        (status, fullness) -> Futures.callOn(io, () -> render(status, fullness)));
+  }
+
+  private ApiResponse render(NodeStatus status, double fullness) throws IOException {
+    Exposition out = new Exposition();
+    addNode(out, status, fullness);
+    addWrites(out, status);
+    addTables(out, status);
+    addStore(out, status);
+    addSecurity(out);
     return new ApiResponse(
-        200, Map.of("content-type", PrometheusTextFormatWriter.CONTENT_TYPE), text.toByteArray());
+        200,
+        Map.of("content-type", PrometheusTextFormatWriter.CONTENT_TYPE),
+        out.textWith(Jvm.REGISTRY.scrape()));
   }
 
-  private List<MetricSnapshot> gauges(NodeStatus status) {
-    return List.of(
-        gauge(
-            "oldest_invisible_write_seconds",
-            "Age of this node's oldest acknowledged write that is in no committed version.",
-            (double) status.oldestInvisibleMs() / 1000),
-        gauge("ready", "1 if the node has joined and is not draining.", status.ready() ? 1 : 0),
-        gauge("members", "Nodes that this node knows of.", status.members().size()),
-        gauge(
-            "buffered_bytes", "Rows that are not yet in a file.", (double) status.bufferedBytes()),
-        gauge("body_bytes", "Requests that are held in memory.", (double) bodies.used()),
-        gauge("connections", "Clients' open connections.", (double) connections.open()),
-        gauge(
-            "connections_fullness",
-            "How near they are to their limit, from 0 to 1.",
-            connections.fullness()),
-        damage(status),
-        perTable(
-            "table_oldest_invisible_write_seconds",
-            "Age of a table's oldest such write on this node.",
-            status,
-            table -> (double) table.oldestInvisibleMs() / 1000),
-        perTable(
-            "table_bytes_per_second",
-            "Rows accepted by this node's buckets of a table.",
-            status,
-            table -> (double) History.rateOf(table)),
-        perTable(
-            "table_owned_buckets",
-            "A table's buckets that this node owns.",
-            status,
-            table -> table.owned().size()),
-        backlog("files", "A table's files that wait to be merged.", status, Compaction::files),
-        backlog("bytes", "Their size.", status, Compaction::bytes),
-        backlog(
-            "unseen_manifests",
-            "Manifests that may list more of them, and have yet to be looked at.",
-            status,
-            Compaction::unseenManifests));
-  }
-
-  private static MetricSnapshot backlog(
-      String unit, String help, NodeStatus status, ToLongFunction<Compaction> measure) {
-    // Owners report 0, so that a new table has a series before the node that tends it finds it.
-    Map<String, Double> values = new TreeMap<>();
-    status.tables().forEach(table -> values.put(table.name(), 0.0));
+  private void addNode(Exposition out, NodeStatus status, double fullness) {
+    out.gauge("ready", "1 if the node has joined and is not draining.", status.ready() ? 1 : 0);
+    out.gauge("members", "Nodes that this node knows of.", status.members().size());
+    out.gauge(
+        "fullness",
+        "The part of its CPU that the node needs, or 1 while it holds senders back.",
+        fullness);
+    out.gauge("buffered_bytes", "Rows that are not yet in a file.", status.bufferedBytes());
+    out.gauge("buffered_limit_bytes", "The memory for those rows.", settings.node().bufferBytes());
+    out.gauge("body_bytes", "Requests that are held in memory.", intake.budget().used());
+    out.gauge("body_limit_bytes", "The memory for those requests.", intake.budget().limit());
+    out.gauge("connections", "Clients' open connections.", connections.open());
+    out.gauge(
+        "connections_fullness",
+        "How near they are to their limit, from 0 to 1.",
+        connections.fullness());
     status
-        .compaction()
-        .forEach(table -> values.put(table.table(), (double) measure.applyAsLong(table)));
-    return byTable("compaction_backlog_" + unit, help, values);
+        .counters()
+        .forEach(
+            (name, value) ->
+                out.counter(
+                    name.replaceAll("\\W", "_"),
+                    "Since the process started: " + name.replace('_', ' ') + ".",
+                    Map.of(Labels.EMPTY, value)));
   }
 
-  private static MetricSnapshot gauge(String name, String help, double value) {
-    return GaugeSnapshot.builder()
-        .name(PREFIX + name)
-        .help(help)
-        .dataPoint(point(value, Labels.EMPTY))
-        .build();
+  private void addWrites(Exposition out, NodeStatus status) {
+    out.gauge(
+        "oldest_invisible_write_seconds",
+        "Age of this node's oldest acknowledged write that is in no committed version.",
+        status.oldestInvisibleMs() / 1e3);
+    out.histogram(
+        "write_ack_seconds",
+        "From reading a client's write to acknowledging it.",
+        Map.of(Labels.EMPTY, intake.stats().ackTimes()));
+    out.histogram(
+        "write_visible_seconds",
+        "From acknowledging the oldest write of a flush or a rescue to its commit.",
+        Map.of(Labels.EMPTY, node.visibleTimes()));
+    Map<Labels, Long> refusals = new HashMap<>();
+    refusals.put(
+        Labels.of(
+            "table",
+            WriteStats.NO_TABLE,
+            "code",
+            ErrorCode.UNAUTHENTICATED.text(),
+            "retry",
+            "false"),
+        0L);
+    intake
+        .stats()
+        .refusals()
+        .forEach(
+            one ->
+                refusals.put(
+                    Labels.of(
+                        "table",
+                        one.table(),
+                        "code",
+                        one.code(),
+                        "retry",
+                        String.valueOf(one.retry())),
+                    one.count()));
+    out.counter("refused_writes", "Refusals that this node gave to clients' writes.", refusals);
   }
 
-  private static MetricSnapshot perTable(
-      String name, String help, NodeStatus status, ToDoubleFunction<NodeStatus.Table> measure) {
-    // A dropped table and its successor may share a name for a moment, and labels must be unique.
-    Map<String, Double> values = new TreeMap<>();
-    status
-        .tables()
-        .forEach(table -> values.merge(table.name(), measure.applyAsDouble(table), Math::max));
-    return byTable(name, help, values);
+  private static void addTables(Exposition out, NodeStatus status) {
+    out.gauge(
+        "table_oldest_invisible_write_seconds",
+        "Age of a table's oldest such write on this node.",
+        perTable(status, table -> table.lagMs() / 1e3));
+    out.gauge(
+        "table_bytes_per_second",
+        "Rows accepted by this node's buckets of a table.",
+        perTable(status, table -> (double) table.bytesPerSecond()));
+    out.gauge(
+        "table_owned_buckets",
+        "A table's buckets that this node owns.",
+        perTable(status, TableLoad::owned));
+    out.gauge(
+        "compaction_backlog_files",
+        "A table's files that wait to be merged.",
+        backlog(status, Compaction::files));
+    out.gauge("compaction_backlog_bytes", "Their size.", backlog(status, Compaction::bytes));
+    out.gauge(
+        "compaction_backlog_unseen_manifests",
+        "Manifests that may list more of them, and have yet to be looked at.",
+        backlog(status, Compaction::unseenManifests));
   }
 
-  private static MetricSnapshot byTable(String name, String help, Map<String, Double> values) {
-    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
-    values.forEach((table, value) -> gauge.dataPoint(point(value, Labels.of("table", table))));
-    return gauge.build();
-  }
+  private void addStore(Exposition out, NodeStatus status) {
+    Map<Labels, Long> requests = new HashMap<>();
+    Map<Labels, Histogram> times = new HashMap<>();
+    store
+        .operations()
+        .forEach(
+            (name, operation) -> {
+              Labels labels = Labels.of("operation", name);
+              times.put(labels, operation.times);
+              operation.outcomes.forEach(
+                  (outcome, count) ->
+                      requests.put(
+                          labels.add("outcome", outcome.name().toLowerCase(Locale.ROOT)),
+                          count.sum()));
+            });
+    out.counter("store_requests", "Requests to the store, with each retry.", requests);
+    out.histogram("store_request_seconds", "How long they took.", times);
+    out.gauge(
+        "store_outage_seconds",
+        "For how long reads, or else writes, have been tried without success.",
+        store.outageMs() / 1e3);
 
-  private static MetricSnapshot damage(NodeStatus status) {
-    GaugeSnapshot.Builder gauge =
-        GaugeSnapshot.builder()
-            .name(PREFIX + "damaged_objects")
-            .help("1 for each damaged object, with the table that it stops, if known.");
-    if (status.damage().isEmpty()) {
-      gauge.dataPoint(point(0, Labels.EMPTY));
-    }
+    Map<Labels, Integer> damage = new HashMap<>();
     status.damage().stream()
         .limit(NAMED_DAMAGE)
-        .map(d -> Labels.of("object", d.object(), "table", requireNonNullElse(d.table(), "")))
-        .forEach(labels -> gauge.dataPoint(point(1, labels)));
-    return gauge.build();
+        .forEach(
+            d ->
+                damage.put(
+                    Labels.of("object", d.object(), "table", requireNonNullElse(d.table(), "")),
+                    1));
+    out.gauge(
+        "damaged_objects",
+        "1 for each damaged object, with the table that it stops, if known.",
+        damage.isEmpty() ? Map.of(Labels.EMPTY, 0) : damage);
   }
 
-  private static GaugeDataPointSnapshot point(double value, Labels labels) {
-    return GaugeDataPointSnapshot.builder().labels(labels).value(value).build();
+  private void addSecurity(Exposition out) {
+    out.gauge(
+        "certificate_expiry_timestamp_seconds",
+        "When the certificate that the node serves expires. Infinite without TLS.",
+        settings.tls() instanceof Tls tls
+            ? (double) tls.expiry().getEpochSecond()
+            : Double.POSITIVE_INFINITY);
+    out.gauge(
+        "reload_failing",
+        "1 while the files of the certificate or of the token keys cannot be used.",
+        settings.reloadedFiles().stream().anyMatch(ReloadedFiles::isFailing) ? 1 : 0);
   }
 
-  private static MetricSnapshot counter(String name, long value) {
-    return CounterSnapshot.builder()
-        .name(PREFIX + name.replaceAll("\\W", "_"))
-        .dataPoint(CounterDataPointSnapshot.builder().value((double) value).build())
-        .build();
+  /** A dropped table and its successor may share a name for a moment, and labels must be unique. */
+  private static Map<Labels, Double> perTable(
+      NodeStatus status, ToDoubleFunction<TableLoad> measure) {
+    Map<Labels, Double> values = new HashMap<>();
+    status
+        .tables()
+        .forEach(
+            table ->
+                values.merge(
+                    Labels.of("table", table.name()),
+                    measure.applyAsDouble(TableLoad.of(table)),
+                    Math::max));
+    return values;
+  }
+
+  /** Owners report 0, so that a new table has a series before the node that tends it finds it. */
+  private static Map<Labels, Double> backlog(
+      NodeStatus status, ToLongFunction<Compaction> measure) {
+    Map<Labels, Double> values = perTable(status, _ -> 0);
+    status
+        .compaction()
+        .forEach(
+            table ->
+                values.put(Labels.of("table", table.table()), (double) measure.applyAsLong(table)));
+    return values;
   }
 
   /** Loaded by the first scrape, so that it does not slow a node's start. */

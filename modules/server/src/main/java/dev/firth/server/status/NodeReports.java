@@ -4,50 +4,77 @@ import static java.util.Comparator.comparing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.firth.cluster.Member;
 import dev.firth.cluster.NodeStatus;
+import dev.firth.node.Node;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
+import dev.firth.server.ingest.WriteStats;
 import dev.firth.server.status.ClusterStatus.Bucket;
 import dev.firth.server.status.ClusterStatus.Damage;
 import dev.firth.server.status.ClusterStatus.Handoff;
-import dev.firth.server.status.ClusterStatus.Table;
+import dev.firth.server.status.ClusterStatus.StoreOutage;
+import dev.firth.server.status.History.Sample;
+import dev.firth.server.status.History.Source;
 import java.lang.management.ManagementFactory;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** This node's part of a {@link ClusterStatus}, which any node may ask for. Used on the loop. */
 public final class NodeReports {
   static final String SUMMARY = "status.summary";
   static final String DETAIL = "status.detail";
-
-  /** Half the promised 10 s. */
-  private static final long LAGGING_MS = 5_000;
+  static final String READY = "ready";
+  private static final String SAMPLE = "status.sample";
 
   private static final long REUSED_MS = 100;
   private static final int SUMMARY_TABLES = 1_000;
+  private static final int SUMMARY_REFUSALS = 100;
 
-  /** Tables that lag come first, and then the busiest. */
-  static final Comparator<Table> BY_INTEREST =
-      comparing((Table table) -> table.oldestInvisibleMs() < LAGGING_MS)
-          .thenComparingLong(table -> -table.bytesPerSecond())
-          .thenComparing(Table::name);
+  /** Longer than a spare goes without a heartbeat. */
+  private static final long OUTAGE_MS = 5_000;
 
-  /** A summary covers the tables whose names hold {@code filter}; a detail, those named. */
-  record Question(String filter, List<String> tables) {}
+  /** So many other nodes keep the history of this one's busiest tables, in case it fails. */
+  private static final int COPIES = 2;
 
-  /** Its tables have no histories and no buckets. */
+  private static final int COPIED_TABLES = 100;
+
+  /** Final refusals come first, and then the latest. */
+  static final Comparator<WriteStats.Refused> BY_URGENCY =
+      comparing(WriteStats.Refused::retry).thenComparingLong(refused -> -refused.atMs());
+
+  record SummaryQuestion(String filter) {}
+
   record Summary(
-      ClusterStatus.Node node, List<Table> tables, List<Handoff> handoffs, List<Damage> damage) {}
+      ClusterStatus.Node node,
+      Source source,
+      List<TableLoad> tables,
+      Map<String, Long> recentRates,
+      List<Handoff> handoffs,
+      List<Damage> damage,
+      List<WriteStats.Refused> refusals,
+      List<Departures.Departure> departures) {}
 
-  /** Its tables have only histories and buckets. */
-  record Detail(List<Table> tables) {}
+  /** No copies are wanted of the histories of the sources that are {@code answering}. */
+  record DetailQuestion(Set<String> tables, Set<Source> answering, long lastStep) {}
+
+  record Detail(Map<String, List<Bucket>> buckets, List<History.Series> series) {}
 
   private final Loop loop;
-  private final Supplier<NodeStatus> source;
+  private final Peers peers;
+  private final Node node;
+  private final WriteStats writes;
+  private final StoreMeter store;
+  private final Source source;
   private final History history = new History();
+  private final Departures departures = new Departures();
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private NodeStatus latest;
@@ -56,40 +83,72 @@ public final class NodeReports {
   private long cpuAtNs = System.nanoTime();
   private double cores;
 
-  public NodeReports(Loop loop, Peers peers, Supplier<NodeStatus> source) {
+  public NodeReports(Loop loop, Peers peers, Node node, WriteStats writes, StoreMeter store) {
     this.loop = loop;
-    this.source = source;
-    latest = source.get();
+    this.peers = peers;
+    this.node = node;
+    this.writes = writes;
+    this.store = store;
+    latest = node.status();
+    source = new Source(latest.self().name(), loop.nonce());
     cpuNs = system.getProcessCpuTime();
-    serve(peers, SUMMARY, this::summary);
-    serve(peers, DETAIL, this::detail);
+    serve(SUMMARY, SummaryQuestion.class, this::summary);
+    serve(DETAIL, DetailQuestion.class, this::detail);
+    serve(
+        SAMPLE,
+        Sample.class,
+        sample -> {
+          history.record(sample);
+          return true;
+        });
     scheduleSample();
   }
 
   /** The node's status a moment ago, for those who may ask too often to have a new one made. */
   public NodeStatus latest() {
-    if (loop.nowMs() - latestAtMs >= REUSED_MS) {
-      latest = source.get();
-      latestAtMs = loop.nowMs();
-    }
+    return loop.nowMs() - latestAtMs >= REUSED_MS ? fresh() : latest;
+  }
+
+  /** The members, or those last known while this node rejoins. */
+  List<Member> members() {
+    fresh();
+    return departures.members();
+  }
+
+  private NodeStatus fresh() {
+    latest = node.status();
+    latestAtMs = loop.nowMs();
+    departures.observe(latest.members(), node.wallMs());
     return latest;
   }
 
-  private static void serve(Peers peers, String operation, Function<Question, Object> answer) {
+  private <T> void serve(String operation, Class<T> type, Function<T, Object> answer) {
     peers.serve(
-        operation,
-        bytes -> completedFuture(Json.write(answer.apply(Json.read(bytes, Question.class)))));
+        operation, bytes -> completedFuture(Json.write(answer.apply(Json.read(bytes, type)))));
   }
 
   /** Samples fall on the same instants at every node, so that histories can be added up. */
   private void scheduleSample() {
-    long halfStepOn = loop.wallMs() + History.STEP_MS / 2;
+    long halfStepOn = node.wallMs() + History.STEP_MS / 2;
     loop.schedule(History.STEP_MS * 3 / 2 - halfStepOn % History.STEP_MS, this::sample);
   }
 
   private void sample() {
     scheduleSample();
-    history.record(source.get());
+    long step = (node.wallMs() + History.STEP_MS / 2) / History.STEP_MS;
+    List<TableLoad> tables = fresh().tables().stream().map(TableLoad::of).toList();
+    history.forgetFarFrom(step);
+    history.record(new Sample(source, step, tables));
+    if (!tables.isEmpty()) {
+      copy(
+          new Sample(
+              source,
+              step,
+              tables.stream()
+                  .sorted(TableLoad.byInterest(Map.of()))
+                  .limit(COPIED_TABLES)
+                  .toList()));
+    }
     long usedNs = system.getProcessCpuTime();
     long nowNs = System.nanoTime();
     long hundredths = 100 * (usedNs - cpuNs) / (nowNs - cpuAtNs);
@@ -98,56 +157,74 @@ public final class NodeReports {
     cpuAtNs = nowNs;
   }
 
-  private Summary summary(Question question) {
-    NodeStatus status = source.get();
+  private void copy(Sample sample) {
+    List<Member> members = ClusterSurvey.inPageOrder(departures.members(), latest.self());
+    int self = members.indexOf(latest.self());
+    byte[] bytes = Json.write(sample);
+    for (int i = 1; i <= Math.min(COPIES, members.size() - 1); i++) {
+      var _ =
+          peers.call(
+              members.get((self + i) % members.size()).url(), SAMPLE, bytes, History.STEP_MS);
+    }
+  }
+
+  private Summary summary(SummaryQuestion question) {
+    NodeStatus status = fresh();
     String name = status.self().name();
+    Map<String, Long> recent = history.recentRates();
     return new Summary(
         nodeOf(status),
+        source,
         status.tables().stream()
-            .filter(table -> table.name().contains(question.filter()))
-            .map(NodeReports::briefOf)
-            .sorted(BY_INTEREST)
+            .filter(table -> TableLoad.matches(table.name(), question.filter()))
+            .map(TableLoad::of)
+            .sorted(TableLoad.byInterest(recent))
             .limit(SUMMARY_TABLES)
             .toList(),
+        recent.entrySet().stream()
+            .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+            .limit(SUMMARY_TABLES)
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
         status.handoffs().stream()
             .map(h -> new Handoff(h.atMs(), h.from(), name, h.cause(), h.buckets(), h.durationMs()))
             .toList(),
         status.damage().stream()
             .map(d -> new Damage(d.object(), d.problem(), d.table(), name))
-            .toList());
+            .toList(),
+        writes.refusals().stream().sorted(BY_URGENCY).limit(SUMMARY_REFUSALS).toList(),
+        departures.all());
   }
 
   private ClusterStatus.Node nodeOf(NodeStatus status) {
+    long outageMs = store.outageMs();
     return new ClusterStatus.Node(
         status.self().name(),
         status.self().url(),
-        status.ready() ? "ready" : "not ready",
-        cores,
-        status.tables().stream().mapToInt(table -> table.owned().size()).sum(),
-        status.tables().stream().mapToLong(History::rateOf).sum(),
-        status.oldestInvisibleMs(),
-        status.bufferedBytes());
-  }
-
-  private static Table briefOf(NodeStatus.Table table) {
-    long rate = History.rateOf(table);
-    long lagMs = table.oldestInvisibleMs();
-    return new Table(table.name(), table.buckets(), rate, lagMs, List.of(), List.of(), List.of());
-  }
-
-  private Detail detail(Question question) {
-    NodeStatus status = source.get();
-    return new Detail(question.tables().stream().map(name -> detailOf(name, status)).toList());
+        status.ready() ? READY : "not ready",
+        new ClusterStatus.Load(
+            cores,
+            node.fullness(),
+            status.tables().stream().mapToInt(table -> table.owned().size()).sum(),
+            status.tables().stream().map(TableLoad::of).mapToLong(TableLoad::bytesPerSecond).sum(),
+            status.oldestInvisibleMs(),
+            status.bufferedBytes()),
+        outageMs < OUTAGE_MS ? null : new StoreOutage(outageMs, store.outageReason()));
   }
 
   /** A table whose buckets have left still has its history here. */
-  private Table detailOf(String name, NodeStatus status) {
-    List<Bucket> buckets =
-        status.tables().stream()
-            .filter(table -> table.name().equals(name))
-            .flatMap(table -> table.owned().stream())
-            .map(b -> new Bucket(b.bucket(), status.self().name(), b.epoch(), b.bytesPerSecond()))
-            .toList();
-    return new Table(name, 0, 0, 0, history.bytesPerSecond(name), history.lagMs(name), buckets);
+  private Detail detail(DetailQuestion question) {
+    Map<String, List<Bucket>> buckets = new HashMap<>();
+    for (NodeStatus.Table table : latest().tables()) {
+      if (question.tables().contains(table.name())) {
+        buckets.put(
+            table.name(),
+            table.owned().stream()
+                .map(b -> new Bucket(b.bucket(), source.node(), b.epoch(), b.bytesPerSecond()))
+                .toList());
+      }
+    }
+    Predicate<Source> wanted =
+        other -> other.equals(source) || !question.answering().contains(other);
+    return new Detail(buckets, history.of(question.tables(), wanted, question.lastStep()));
   }
 }

@@ -7,6 +7,7 @@ import dev.firth.server.http.Router;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,7 +21,9 @@ public final class StatusPage {
   public static void addTo(Router router) {
     add(router, "/", "index.html", "text/html");
     add(router, "/status.css", "status.css", "text/css");
-    add(router, "/status.js", "status.js", "text/javascript");
+    for (String script : List.of("status.js", "elements.js", "cluster.js", "imports.js")) {
+      add(router, "/" + script, script, "text/javascript");
+    }
   }
 
   private static void add(Router router, String path, String file, String type) {

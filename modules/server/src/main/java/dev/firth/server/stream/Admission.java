@@ -10,6 +10,7 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Request;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
@@ -44,10 +45,25 @@ final class Admission {
     this.forwarded = forwarded;
   }
 
-  /**
-   * Sees that the share is answered, or throws. Its rows are in a buffer that the relay will get.
-   */
-  void admit(Share share, int tag) {
+  /** Sees that the request is answered. A share's rows are in a buffer that the relay will get. */
+  void admit(Request request, int tag) {
+    try {
+      switch (request) {
+        case Share share -> admitShare(share, tag);
+        case Ask ask -> admitAsk(ask, tag);
+      }
+    } catch (RuntimeException e) {
+      refuse(request, tag, e);
+    }
+  }
+
+  private void refuse(Request request, int tag, Throwable error) {
+    Answer.Refusal refusal = Refusals.answer(error);
+    server.stats.refused(request.table().name().toString(), refusal.code(), refusal.message());
+    answers.send(tag, refusal);
+  }
+
+  private void admitShare(Share share, int tag) {
     caller.requireWrite(share.table().name(), share.id());
     if (caller.key() != null
         && share.place().after() instanceof String after
@@ -96,8 +112,8 @@ final class Admission {
         .whenCompleteAsync((_, _) -> latest(table), server.thread);
   }
 
-  /** Sees that the ask is answered, or throws. Asks have no order to keep. */
-  void admit(Ask ask, int tag) {
+  /** Asks have no order to keep. */
+  private void admitAsk(Ask ask, int tag) {
     caller.require(Access.Scope.WRITE, ask.table().name());
     int buckets = latest(ask.table()) instanceof Target target ? bucketsOf(target) : 0;
     if (ask.bucket() < buckets) {
@@ -111,7 +127,7 @@ final class Admission {
             .whenComplete((_, _) -> memory.release())
             .thenAccept(loaded -> checkAndSubmit(ask, bucketsOf(loaded), tag)),
         _ -> {},
-        error -> answers.send(tag, Refusals.answer(error)));
+        error -> refuse(ask, tag, error));
   }
 
   private static int bucketsOf(Target target) {
@@ -173,7 +189,7 @@ final class Admission {
       try {
         submit(check(next.share(), next.target().join()), next.tag());
       } catch (RuntimeException e) {
-        answers.send(next.tag(), Refusals.answer(e));
+        refuse(next.share(), next.tag(), e);
       }
     }
     if (queue.isEmpty()) {

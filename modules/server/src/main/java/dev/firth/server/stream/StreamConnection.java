@@ -2,6 +2,7 @@ package dev.firth.server.stream;
 
 import dev.firth.rows.Compression;
 import dev.firth.server.auth.Caller;
+import dev.firth.server.ingest.WriteStats;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
 import dev.firth.server.net.Refusals;
@@ -148,7 +149,9 @@ final class StreamConnection implements Link.Reader {
         default -> admission.admit(Frames.getShare(frame, server.tables), tag);
       }
     } catch (RuntimeException e) {
-      answers.send(tag, Refusals.answer(e));
+      Answer.Refusal answer = Refusals.answer(e);
+      server.stats.refused(WriteStats.NO_TABLE, answer.code(), answer.message());
+      answers.send(tag, answer);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.firth.cluster.Writes;
 import dev.firth.runtime.Loop;
 import dev.firth.server.ingest.Targets;
+import dev.firth.server.ingest.WriteStats;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Upgrade;
 import io.netty.channel.EventLoopGroup;
@@ -22,10 +23,15 @@ public final class StreamServers {
 
   /** The budget covers frames that are half read, and shares that wait for their table. */
   public StreamServers(
-      EventLoopGroup threads, Loop loop, Writes writes, Targets targets, BodyBudget budget) {
+      EventLoopGroup threads,
+      Loop loop,
+      Writes writes,
+      Targets targets,
+      BodyBudget budget,
+      WriteStats stats) {
     this.threads = threads;
     for (EventExecutor thread : threads) {
-      StreamServer server = new StreamServer(thread, loop, writes, targets, budget);
+      StreamServer server = new StreamServer(thread, loop, writes, targets, budget, stats);
       servers.put(thread, server);
       var _ =
           thread.scheduleWithFixedDelay(

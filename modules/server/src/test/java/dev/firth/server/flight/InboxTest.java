@@ -2,6 +2,7 @@ package dev.firth.server.flight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.server.ingest.WriteStats;
 import dev.firth.server.net.BodyBudget;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -15,7 +16,7 @@ class InboxTest {
 
   @Test
   void aMessageThatWaitsForItsTurnCountsOnce() {
-    inbox.open(new Results(new SilentCall(), budget, Runnable::run), null);
+    inbox.open(new Results(new SilentCall(), budget, new WriteStats(() -> 0), Runnable::run), null);
     inbox.arrived(Inbox.PREFIX_BYTES + 1000);
     inbox.begun();
     inbox.hold(1200);

@@ -7,6 +7,7 @@ import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.Targets;
+import dev.firth.server.ingest.WriteStats;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
@@ -47,7 +48,8 @@ abstract class StreamFixture {
   Answer pingAnswer = Answer.PONG;
   final Writes writes = new FakeWrites();
   final StreamServer server =
-      new StreamServer(loop, loop, writes, new Targets(loop, writes), budget);
+      new StreamServer(
+          loop, loop, writes, new Targets(loop, writes), budget, new WriteStats(loop::wallMs));
   final EmbeddedChannel channel = connect(Caller.UNRESTRICTED);
 
   /** Knows schema 0 of each table. A reload, which takes time, also finds schema 1. */

@@ -7,6 +7,7 @@ import dev.firth.runtime.ManualLoop;
 import dev.firth.runtime.api.Access;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.Targets;
+import dev.firth.server.ingest.WriteStats;
 import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
@@ -98,7 +99,9 @@ class StreamServerTest extends StreamFixture {
   @Test
   void nodeThatIsBehindSaysSoToEveryConnectionOnceASecond() {
     ManualLoop thread = new ManualLoop(2);
-    StreamServer slow = new StreamServer(thread, loop, writes, new Targets(loop, writes), budget);
+    StreamServer slow =
+        new StreamServer(
+            thread, loop, writes, new Targets(loop, writes), budget, new WriteStats(loop::wallMs));
     EmbeddedChannel read = new EmbeddedChannel();
     EmbeddedChannel unread = new EmbeddedChannel();
     slow.accept(read, Caller.UNRESTRICTED, Sender.CLIENT);

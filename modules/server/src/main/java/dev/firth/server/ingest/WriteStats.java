@@ -1,0 +1,82 @@
+package dev.firth.server.ingest;
+
+import dev.firth.runtime.Histogram;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/** What became of the writes that clients sent to this node. Safe for any thread. */
+public final class WriteStats {
+  /** Stands for a table that is not known, and for those beyond {@link #MAX_ENTRIES}. */
+  public static final String NO_TABLE = "";
+
+  /** Senders choose the names, and each entry is a series of a metric. */
+  static final int MAX_ENTRIES = 1_000;
+
+  private static final int MAX_TEXT = 1_000;
+  private static final long KEPT_MS = 3_600_000;
+
+  /** A table's refusals with one code, and the time and the message of the latest. */
+  public record Refused(
+      String table, String code, boolean retry, long count, long atMs, String message) {
+    /** These and the others together. */
+    public Refused plus(Refused other) {
+      Refused latest = other.atMs >= atMs ? other : this;
+      return new Refused(table, code, retry, count + other.count, latest.atMs, latest.message);
+    }
+  }
+
+  private record Key(String table, ErrorCode code) {}
+
+  private final LongSupplier wallMs;
+  private final Histogram ackTimes = new Histogram();
+  private final Map<Key, Refused> refusals = new ConcurrentHashMap<>();
+
+  public WriteStats(LongSupplier wallMs) {
+    this.wallMs = wallMs;
+  }
+
+  public Histogram ackTimes() {
+    return ackTimes;
+  }
+
+  public void refused(String table, FirthException refusal) {
+    refused(table, refusal.code(), refusal.getMessage());
+  }
+
+  /** Counts the receipt if it is a refusal, and returns it. */
+  public Receipt answered(String table, Receipt receipt) {
+    if (receipt.error() instanceof Receipt.Problem problem) {
+      refused(table, ErrorCode.parse(problem.code()), problem.message());
+    }
+    return receipt;
+  }
+
+  public void refused(String table, ErrorCode code, String message) {
+    Key key = new Key(shortened(table), code);
+    if (refusals.size() >= MAX_ENTRIES && !refusals.containsKey(key)) {
+      key = new Key(NO_TABLE, code);
+    }
+    refusals.merge(
+        key,
+        new Refused(
+            key.table(), code.text(), code.retry(), 1, wallMs.getAsLong(), shortened(message)),
+        Refused::plus);
+  }
+
+  /** An entry is forgotten an hour after its latest refusal. */
+  public List<Refused> refusals() {
+    long oldestMs = wallMs.getAsLong() - KEPT_MS;
+    refusals.values().removeIf(entry -> entry.atMs() < oldestMs);
+    return List.copyOf(refusals.values());
+  }
+
+  private static String shortened(String text) {
+    return text.length() <= MAX_TEXT
+        ? text
+        : text.substring(0, text.offsetByCodePoints(MAX_TEXT, -1)) + "…";
+  }
+}

@@ -1,0 +1,43 @@
+// The card of imports.
+
+import { bar, cell, element, fill, row } from "./elements.js";
+
+/** Writes 1, 2, 3, 7 as "1-3, 7". */
+function ranges(numbers) {
+  const starts = numbers.filter((n, i) => numbers[i - 1] !== n - 1);
+  const ends = numbers.filter((n, i) => numbers[i + 1] !== n + 1);
+  return starts.map((start, i) => (start === ends[i] ? start : `${start}-${ends[i]}`)).join(", ");
+}
+
+function timeLeft(seconds) {
+  const minutes = Math.ceil(seconds / 60);
+  return minutes > 90 ? `${(minutes / 60).toFixed(1)} h` : seconds > 90 ? `${minutes} min` : `${seconds} s`;
+}
+
+/** How long an import has left, or why it has stopped. */
+function importNews({ state, activity, missing, error, seconds_left, active_at }) {
+  const lines = state === "open" && missing.length ? [element("div", "quiet", `${ranges(missing)} missing`)] : [];
+  if (seconds_left != null) {
+    lines.push(element("div", "", `About ${timeLeft(seconds_left)} left`));
+  } else if (activity === "idle") {
+    lines.push(element("div", "", `No news since ${new Date(active_at).toLocaleString()}`));
+  }
+  if (error) {
+    const what = error.part === null ? "Commit" : `Part ${error.part}`;
+    lines.push(element("div", "bad", `${what}: ${error.message}`));
+  }
+  return lines;
+}
+
+export function showImports({ imports }) {
+  const tones = { open: "warn", committed: "good", aborted: "quiet" };
+  const importRow = (one) =>
+    row(
+      cell("name", one.id, element("div", "quiet", one.table)),
+      cell(tones[one.state], one.state, element("div", one.activity === "failed" ? "bad" : "quiet", one.activity ?? "")),
+      cell("wide", bar(one.progress)),
+      cell("number", `${one.parts - one.missing.length} of ${one.parts}`),
+      cell("details", ...importNews(one)),
+    );
+  fill("imports", imports.map(importRow), "None lately");
+}
