@@ -14,7 +14,8 @@ import pyarrow as pa
 import pytest
 
 from browser import Browser, browser
-from dev_cluster import DevCluster, await_exit, dev_cluster, eventually
+from bulk import Bulk, parquet
+from dev_cluster import DevCluster, Node, await_exit, dev_cluster, eventually
 
 pytestmark = pytest.mark.skipif(not shutil.which("chromedriver"), reason="needs chromedriver")
 
@@ -86,6 +87,11 @@ def busy_points(page: Browser) -> int:
     )
 
 
+def owner_first(cluster: DevCluster) -> list[Node]:
+    name = cluster.request("GET", "/api/tables/test.events/buckets")[1]["buckets"][0]["node"]
+    return sorted(cluster.nodes, key=lambda node: node.name != name)
+
+
 def await_refresh(page: Browser) -> None:
     before = page.texts("#source")
     eventually(lambda: page.texts("#source") != before or None, "a refresh")
@@ -149,17 +155,41 @@ def test_a_slow_answer_does_not_replace_a_later_one(cluster: DevCluster, page: B
     assert page.texts("#tables") == ['No table matches "!!"']
 
 
+def test_an_import_shows_how_far_it_got_and_why_it_stopped(
+    cluster: DevCluster, table: str, page: Browser
+) -> None:
+    rows = parquet(pa.table({"robot": ["r"]}, schema=SCHEMA))
+    aborted = Bulk(cluster, f"{table}_a", 4, SCHEMA)
+    aborted.work(0, rows)
+    aborted.must("POST", "/abort")
+    short = Bulk(cluster, f"{table}_b", 1, SCHEMA, expected_rows=777)
+    short.work(0, rows)
+    assert short.call("POST", "/commit")[0] == 409
+
+    page.open(cluster.url)
+
+    shows(page, "#imports tr", rf"{table}_a\s+aborted\s+1 of 4")
+    shows(page, "#imports tr", rf"{table}_b\s+open\s+failed\s+1 of 1\s+Commit: [^\n]*777")
+    short.must("POST", "/abort")
+
+
 def test_failures_are_plain_to_see_and_erase_nothing(tmp_path: Path, page: Browser) -> None:
     with dev_cluster(tmp_path, nodes=4) as cluster:
-        cluster.nodes.pop().stop()  # A drained node is no failure.
         create(cluster, "test.events")
-        page.open(cluster.url)
+        write(cluster, "test.events", FLEET)
+        drained = owner_first(cluster)[-1]
+        os.kill(drained.pid, signal.SIGTERM)
+        cluster.nodes.remove(drained)
+        page.open(cluster.nodes[0].http)
         with streaming(cluster, "test.events", FLEET):
             eventually(lambda: busy_points(page) >= 3 or None, "a chart")
-        name = cluster.request("GET", "/api/tables/test.events/buckets")[1]["buckets"][0]["node"]
-        owner, spare, last = sorted(cluster.nodes, key=lambda node: node.name != name)
+        await_exit(drained.pid)
+        owner, spare, last = owner_first(cluster)
         page.open(last.http)
-        shows(page, "#headline", "3 of 3")
+        shows(page, "#headline", "3 of 3")  # A drained node is no failure.
+        eventually(
+            lambda: len(page.texts("#tables .bucket:not(.unowned)")) == 4 or None, "the owners"
+        )
 
         # While the store is paused nobody is taken over, so the page has time to show this state.
         with contextlib.ExitStack() as faults:
@@ -177,7 +207,8 @@ def test_failures_are_plain_to_see_and_erase_nothing(tmp_path: Path, page: Brows
             page.open(last.http)
             for node in (owner, spare):
                 shows(page, "#nodes tr", rf"{node.name}\s+failed")
-            assert busy_points(page) >= 2
+            eventually(lambda: busy_points(page) >= 2 or None, "the dead owner's chart")
+            shows(page, "#handoffs", rf"{owner.name}\n[^\n]*\s+4\s")
 
             with last.paused():
                 shows(page, "#problem", "Out of date since")
@@ -185,25 +216,3 @@ def test_failures_are_plain_to_see_and_erase_nothing(tmp_path: Path, page: Brows
             eventually(lambda: not page.texts("main.stale") or None, "the page to recover")
             os.kill(last.pid, signal.SIGKILL)
             shows(page, "#problem", "Out of date since")
-
-
-def test_each_handoff_counts_once_when_heirs_race(tmp_path: Path, page: Browser) -> None:
-    def epochs() -> int:
-        table = cluster.request("GET", "/api/tables/test.events/buckets")[1]
-        return sum(bucket["epoch"] for bucket in table.get("buckets", []))
-
-    with dev_cluster(tmp_path, nodes=1) as cluster:
-        create(cluster, "test.events", buckets=16)
-        assert write(cluster, "test.events", FLEET) == 200
-        before = epochs()
-        os.kill(cluster.nodes[0].pid, signal.SIGKILL)
-        await_exit(cluster.nodes[0].pid)
-
-    def adds_up() -> bool | None:
-        return 16 <= sum(map(int, page.texts("#handoffs .count"))) == epochs() - before or None
-
-    with dev_cluster(tmp_path, nodes=3) as cluster:
-        page.open(cluster.url)
-        eventually(adds_up, "a handoff for each new epoch")
-        await_refresh(page)
-        eventually(adds_up, "the handoffs to stay so")

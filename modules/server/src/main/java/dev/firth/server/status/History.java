@@ -130,7 +130,8 @@ final class History {
       TableLoad sum = bySource.values().stream().reduce(TableLoad.none(""), TableLoad::plus);
       boolean known = sum.owned() >= expected;
       chart.bytesPerSecond().add(known ? sum.bytesPerSecond() : null);
-      chart.lagMs().add(known ? sum.lagMs() : null);
+      // A long lag is worth showing even as a lower bound.
+      chart.lagMs().add(known || sum.lagMs() >= TableLoad.LAGGING_MS ? sum.lagMs() : null);
       // During a handoff, a bucket's old and new owner may both count it for one step.
       expected = Math.max(expected, Math.min(sum.owned(), previous));
       previous = sum.owned();

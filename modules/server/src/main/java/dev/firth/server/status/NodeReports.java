@@ -38,6 +38,9 @@ public final class NodeReports {
   private static final int SUMMARY_TABLES = 1_000;
   private static final int SUMMARY_REFUSALS = 100;
 
+  /** Refusals that lose no rows matter only while they last. */
+  private static final long RETRIES_SHOWN_MS = 60_000;
+
   /** Longer than a spare goes without a heartbeat. */
   private static final long OUTAGE_MS = 5_000;
 
@@ -191,7 +194,11 @@ public final class NodeReports {
         status.damage().stream()
             .map(d -> new Damage(d.object(), d.problem(), d.table(), name))
             .toList(),
-        writes.refusals().stream().sorted(BY_URGENCY).limit(SUMMARY_REFUSALS).toList(),
+        writes.refusals().stream()
+            .filter(one -> !one.retry() || loop.wallMs() - one.atMs() < RETRIES_SHOWN_MS)
+            .sorted(BY_URGENCY)
+            .limit(SUMMARY_REFUSALS)
+            .toList(),
         departures.all());
   }
 

@@ -14,7 +14,7 @@ import java.util.Map;
  */
 record TableLoad(String name, int bucketCount, int owned, long bytesPerSecond, long lagMs) {
   /** Half the promised 10 s. */
-  private static final long LAGGING_MS = 5_000;
+  static final long LAGGING_MS = 5_000;
 
   static TableLoad of(NodeStatus.Table table) {
     long rate = table.owned().stream().mapToLong(NodeStatus.Bucket::bytesPerSecond).sum();
