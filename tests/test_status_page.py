@@ -22,6 +22,7 @@ pytestmark = pytest.mark.skipif(not shutil.which("chromedriver"), reason="needs 
 SCHEMA = pa.schema([pa.field("robot", pa.string(), nullable=False)])
 FLEET = [{"robot": f"r{n}"} for n in range(200)]
 IDS = itertools.count()
+LINES = 'return document.querySelectorAll(".spark.rate polyline").length'
 
 
 @pytest.fixture(scope="module")
@@ -203,11 +204,14 @@ def test_failures_are_plain_to_see_and_erase_nothing(tmp_path: Path, page: Brows
                 assert page.texts("#headline .good, td.number.good") == []
 
             shows(page, "#headline .warn", "^1 of 3$")
-            eventually(lambda: len(page.texts("#tables .moved")) == 4 or None, "moved buckets")
+            with streaming(cluster, "test.events", FLEET, cluster.nodes.index(last)):
+                eventually(lambda: len(page.texts("#tables .moved")) == 4 or None, "moved buckets")
             page.open(last.http)
             for node in (owner, spare):
                 shows(page, "#nodes tr", rf"{node.name}\s+failed")
-            eventually(lambda: busy_points(page) >= 2 or None, "the dead owner's chart")
+            # The outage is a gap, with the dead owner's line before it.
+            eventually(lambda: page.run(LINES) >= 2 or None, "both parts of the chart")
+            assert busy_points(page) >= 2
             shows(page, "#handoffs", rf"{owner.name}\n[^\n]*\s+4\s")
 
             with last.paused():
