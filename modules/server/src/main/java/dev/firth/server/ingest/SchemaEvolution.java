@@ -14,6 +14,8 @@ import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.server.auth.AuditLog;
+import dev.firth.server.auth.Caller;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -68,7 +70,9 @@ public final class SchemaEvolution {
                     : intake
                         .onPool(() -> plan(target, sent))
                         .thenCompose(
-                            wider -> Futures.enter(loop, () -> commitInTurn(target, wider))))
+                            wider ->
+                                Futures.enter(
+                                    loop, () -> commitInTurn(target, wider, sent.caller()))))
         .thenCompose(changed -> changed ? later(target) : completedFuture(target))
         .whenCompleteAsync((_, _) -> {}, io);
   }
@@ -128,7 +132,7 @@ public final class SchemaEvolution {
   /**
    * Gives false if the catalog will not have this schema, and true if the table may have changed.
    */
-  private CompletableFuture<Boolean> commitInTurn(Target target, Schema wider) {
+  private CompletableFuture<Boolean> commitInTurn(Target target, Schema wider, Caller caller) {
     TableRef table = target.table().ref();
     if (commits.get(table) instanceof CompletableFuture<Boolean> other) {
       return other.handle((_, _) -> true);
@@ -141,16 +145,17 @@ public final class SchemaEvolution {
                         ? completedFuture(loaded)
                         : loop.compute(() -> commitOf(target, wider, loaded))
                             .thenCompose(body -> call("POST", table, body)))
-            .thenApply(answer -> isChanged(target, wider, answer));
+            .thenApply(answer -> isChanged(target, wider, answer, caller));
     commits.put(table, commit);
     return commit.whenComplete((_, _) -> commits.remove(table));
   }
 
-  private static boolean isChanged(Target target, Schema wider, ApiResponse answer) {
+  private static boolean isChanged(Target target, Schema wider, ApiResponse answer, Caller caller) {
     Set<String> added = new TreeSet<>(wider.idToName().values());
     target.schema().schema().idToName().values().forEach(added::remove);
     if (answer.status() == 200) {
-      LOG.info("A write added the columns {} to {}", added, target.table().ref());
+      AuditLog.done(
+          caller, "add columns", target.table().ref().name().toString(), List.copyOf(added));
     } else if (answer.status() == ErrorCode.INVALID.httpStatus()
         || answer.status() == ErrorCode.TOO_LARGE.httpStatus()) {
       LOG.warn(
