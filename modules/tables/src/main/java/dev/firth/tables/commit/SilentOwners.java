@@ -27,7 +27,8 @@ final class SilentOwners {
   private static final class Reading {
     final List<Flush> flushes = new ArrayList<>();
     final List<Owners.Ends> ends = new ArrayList<>();
-    long againMs = Long.MIN_VALUE;
+    List<Integer> buckets = List.of();
+long againMs = Long.MIN_VALUE;
   }
 
   private final Context context;
@@ -75,9 +76,9 @@ final class SilentOwners {
    */
   void read(Peer owner, List<Integer> buckets, List<Long> reach, long cutMs) {
     Reading reading = readings.computeIfAbsent(owner, _ -> new Reading());
-    if (loop.nowMs() < reading.againMs) {
-      return;
-    }
+    // The owner may have been given a bucket since it fell silent.
+if (reading.againMs == Long.MAX_VALUE || (loop.nowMs() < reading.againMs && reading.buckets.containsAll(buckets))) { return; }
+reading.buckets = buckets;
     // A reading from before the cut's time cannot be the last. After any other, a tick must pass.
     long earlyMs = cutMs - loop.wallMs();
     long againMs =
