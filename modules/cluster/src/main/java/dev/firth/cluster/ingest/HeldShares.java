@@ -53,6 +53,8 @@ final class HeldShares {
     count++;
     int length = share.rows().remaining();
     bucket.table().account().hold(length);
+// Its table's commit is owed from now on, or any number of tables could be let in meanwhile.
+bucket.table().account().reserve(1);
     Runnable forget = bucket.ids().keep(share.id());
     Runnable release =
         () -> {
@@ -60,6 +62,7 @@ final class HeldShares {
           held.remove(share.id(), answered);
           count--;
           bucket.table().account().hold(-length);
+bucket.table().account().reserve(-1);
           // Through the loop, as a long chain of successors would otherwise overflow the stack.
           bucket.table().context().loop().execute(() -> answered.complete(null));
         };

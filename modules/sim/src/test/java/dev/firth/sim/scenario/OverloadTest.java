@@ -22,9 +22,7 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The work for each table fills the CPU, and commits starve",
-      withExceptions = AssertionError.class)
+  
   void rowsAreVisibleInTimeOnNodesWithTooManyTables() {
     Hardware quarter = new Hardware(0.3, 1, 1_000, false, true);
     Workload.Table all = new Workload.Table("t", 4, 3.5, 4_000, 1);

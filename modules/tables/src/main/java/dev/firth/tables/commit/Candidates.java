@@ -101,7 +101,7 @@ final class Candidates {
   /** Asks the first few all at once. Once another node has answered, the rest get a trip more. */
   private List<Probe> probe(List<Peer> order) {
     List<Probe> probes =
-        order.stream().limit(PROBED).map(peer -> new Probe(peer, probe(peer).copy())).toList();
+        order.stream().filter(peer -> owners.condition(peer.id()) != Owners.Condition.OUT_OF_REACH).limit(PROBED).map(peer -> new Probe(peer, probe(peer).copy())).toList();
     Runnable giveUp = () -> probes.forEach(probe -> probe.answer().cancel(false));
     for (Probe probe : probes) {
       if (!probe.peer().equals(owners.self())) {

@@ -34,4 +34,7 @@ public record Context(
   public ManifestIndex index(Definition table) {
     return new ManifestIndex(loop, storage, heads, table);
   }
+
+/** Whether this node has had no idle CPU for the last moment. */
+boolean cpuIsFull() { return loop.utilization() > 0.95; }
 }
