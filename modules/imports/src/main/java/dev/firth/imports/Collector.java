@@ -11,7 +11,7 @@ import dev.firth.store.Storage;
 import dev.firth.store.Store;
 import dev.firth.store.StoreClock;
 import dev.firth.tables.ImportTables.State;
-import dev.firth.tables.Owners;
+import dev.firth.tables.Membership;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +42,7 @@ final class Collector {
   private final StoreClock clock;
   private final Records records;
   private final Lifecycle lifecycle;
-  private final Owners owners;
+  private final Membership owners;
   private final long graceMs;
   private final Gate imports = new Gate(1);
   private final Gate parts = new Gate(PARTS_AT_ONCE);
@@ -58,7 +58,7 @@ final class Collector {
       Storage storage,
       Records records,
       Lifecycle lifecycle,
-      Owners owners,
+      Membership owners,
       long graceMs) {
     this.loop = loop;
     this.storage = storage;

@@ -4,7 +4,7 @@ import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.store.Priority;
 import dev.firth.store.Storage;
-import dev.firth.tables.Owners;
+import dev.firth.tables.Membership;
 import dev.firth.tables.Tables;
 
 /** A node's part in bulk imports. It holds no state that matters, and is used on the loop. */
@@ -17,7 +17,7 @@ public final class Imports {
    *
    * @param graceMs how long the files that a closed import does not need are left alone
    */
-  public Imports(Loop loop, Storage storage, Tables tables, Owners owners, long graceMs) {
+  public Imports(Loop loop, Storage storage, Tables tables, Membership owners, long graceMs) {
     Records records = new Records(storage);
     InputPages pages = new InputPages(loop, storage);
     Lifecycle lifecycle = new Lifecycle(loop, storage, records, pages, tables.imports());

@@ -22,10 +22,10 @@ public final class CompactionPauses {
   public record Flushed(TableName table, int files) {}
 
   private final Peers peers;
-  private final Owners owners;
+  private final Membership owners;
   private ToLongFunction<Flushed> pauseMs = _ -> 0;
 
-  CompactionPauses(Peers peers, Owners owners) {
+  CompactionPauses(Peers peers, Membership owners) {
     this.peers = peers;
     this.owners = owners;
     peers.serve(

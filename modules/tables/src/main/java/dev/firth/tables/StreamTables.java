@@ -60,7 +60,7 @@ public interface StreamTables {
    * @param ends where its buckets end with them, and a time before which those had no next owner
    */
   CompletableFuture<Optional<StreamTable>> rescue(
-      TableRef table, List<Flush> flushes, String incarnation, Owners.Ends ends);
+      TableRef table, List<Flush> flushes, String incarnation, BucketLogs.Ends ends);
 
   /**
    * Gives a table that is being doubled this many buckets. Every old bucket must be closed, and

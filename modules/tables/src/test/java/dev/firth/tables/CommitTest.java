@@ -70,7 +70,10 @@ final class CommitTest {
             .tables
             .streams()
             .rescue(
-                table.ref(), List.of(cluster.flush(table, 0, 1, 2)), "node-0", Owners.Ends.NONE));
+                table.ref(),
+                List.of(cluster.flush(table, 0, 1, 2)),
+                "node-0",
+                BucketLogs.Ends.NONE));
 
     assertThat(cluster.commit(0, table, cluster.flush(table, 0, 2, 3))).containsExactly(3L);
   }
@@ -88,7 +91,7 @@ final class CommitTest {
 
     cluster.loop.await(
         heir.rescue(
-            table.ref(), List.of(cluster.flush(table, 0, 3, 4)), "node-0", Owners.Ends.NONE));
+            table.ref(), List.of(cluster.flush(table, 0, 3, 4)), "node-0", BucketLogs.Ends.NONE));
 
     assertThat(cluster.store.puts - puts).isEqualTo(3);
     assertThat(cluster.store.gets - gets).as("the mark, which follows the swap").isOne();

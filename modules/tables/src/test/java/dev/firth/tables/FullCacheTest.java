@@ -25,7 +25,7 @@ final class FullCacheTest {
     // The store's clock has been set back since the dead node dated its rows.
     Flush rows = cluster.flush(table, 0, 1, 2, cluster.loop.wallMs() + 3_600_000);
     var rescued =
-        heir.tables.streams().rescue(table.ref(), List.of(rows), "node-0", Owners.Ends.NONE);
+        heir.tables.streams().rescue(table.ref(), List.of(rows), "node-0", BucketLogs.Ends.NONE);
     long endMs = cluster.loop.nowMs() + 6_000;
     while (cluster.loop.nowMs() < endMs) {
       if (endMs - cluster.loop.nowMs() < 2_500 && cluster.unoffered.remove(1) != null) {

@@ -75,12 +75,13 @@ final class SuccessionTest {
     StreamTable table = cluster.create(16);
     flushAll(cluster, table, 0);
     TestNode first = cluster.committer();
-    cluster.nodes.forEach(node -> node.room = node == first ? Owners.Room.FULL : Owners.Room.TIGHT);
+    cluster.nodes.forEach(
+        node -> node.room = node == first ? Membership.Room.FULL : Membership.Room.TIGHT);
     IntStream.range(1, 30).forEach(tick -> flushAll(cluster, table, tick));
     assertThat(cluster.count("committer_changes")).isZero();
 
     TestNode roomy = cluster.nodes.stream().filter(node -> node != first).findAny().orElseThrow();
-    roomy.room = Owners.Room.ROOMY;
+    roomy.room = Membership.Room.ROOMY;
     IntStream.range(30, 60).forEach(tick -> flushAll(cluster, table, tick));
 
     assertThat(cluster.committer()).isSameAs(roomy);

@@ -151,7 +151,7 @@ final class UpkeepTest {
     assertThatThrownBy(
             () ->
                 cluster.loop.await(
-                    late.rescue(table.ref(), List.of(flush), "node-0", Owners.Ends.NONE)))
+                    late.rescue(table.ref(), List.of(flush), "node-0", BucketLogs.Ends.NONE)))
         .isInstanceOf(FirthException.class);
     cluster.store.refuse = _ -> false;
     // Versions go on only without a bucket that seems idle.

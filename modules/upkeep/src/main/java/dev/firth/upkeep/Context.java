@@ -2,7 +2,7 @@ package dev.firth.upkeep;
 
 import dev.firth.runtime.Loop;
 import dev.firth.store.Storage;
-import dev.firth.tables.Owners;
+import dev.firth.tables.Membership;
 import dev.firth.tables.TableFiles;
 import java.util.Map;
 
@@ -11,7 +11,7 @@ record Context(
     Loop loop,
     Storage storage,
     TableFiles files,
-    Owners owners,
+    Membership owners,
     Pace pace,
     Map<String, Long> counters) {
 

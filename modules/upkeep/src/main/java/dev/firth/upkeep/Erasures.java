@@ -4,7 +4,7 @@ import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Peers;
 import dev.firth.runtime.api.ApiHandler;
-import dev.firth.tables.Owners;
+import dev.firth.tables.Membership;
 import dev.firth.tables.TableFiles.Version;
 import dev.firth.tables.history.TableErasures;
 import dev.firth.wire.TableName;
@@ -84,7 +84,7 @@ public final class Erasures {
 
   /** If the call is lost, the tender finds the erasure at its next visit. */
   private void wakeTender(TableName name) {
-    Owners owners = context.owners();
+    Membership owners = context.owners();
     var _ =
         owners
             .tender(name.toString())

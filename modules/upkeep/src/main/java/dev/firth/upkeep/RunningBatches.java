@@ -1,6 +1,6 @@
 package dev.firth.upkeep;
 
-import dev.firth.tables.Owners;
+import dev.firth.tables.Membership;
 import dev.firth.upkeep.Dispatcher.Assignment;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,13 +14,13 @@ final class RunningBatches {
   /** Their commits compete for the same manifests, so more at once would gain little. */
   private static final int MOST = 16;
 
-  private final Owners owners;
+  private final Membership owners;
   private final List<Assignment> running = new ArrayList<>();
 
   /** They had ended at the last step, but perhaps after that step's version was read. */
   private List<Assignment> ended = List.of();
 
-  RunningBatches(Owners owners) {
+  RunningBatches(Membership owners) {
     this.owners = owners;
   }
 
@@ -64,6 +64,6 @@ final class RunningBatches {
   private boolean isOver(Assignment assignment) {
     return assignment.result().isDone()
         || (!assignment.node().equals(owners.self())
-            && owners.condition(assignment.node().id()) == Owners.Condition.UNWELL);
+            && owners.condition(assignment.node().id()) == Membership.Condition.UNWELL);
   }
 }

@@ -8,7 +8,7 @@ import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
 import dev.firth.store.Storage;
 import dev.firth.tables.CompactionPauses;
-import dev.firth.tables.Owners;
+import dev.firth.tables.Membership;
 import dev.firth.tables.Tables;
 import dev.firth.wire.TableName;
 import io.netty.buffer.ByteBufAllocator;
@@ -64,7 +64,7 @@ public final class Upkeep {
       Loop loop,
       Storage storage,
       Tables tables,
-      Owners owners,
+      Membership owners,
       Peers peers,
       Function<String, CompletableFuture<Standing>> standingOf,
       Erasures.OtherCopies otherCopies,

@@ -15,7 +15,7 @@ import dev.firth.store.Listed;
 import dev.firth.store.Marks;
 import dev.firth.store.Storage;
 import dev.firth.store.Stored;
-import dev.firth.tables.Owners;
+import dev.firth.tables.Membership;
 import dev.firth.tables.StreamTables;
 import dev.firth.tables.head.Waves;
 import dev.firth.wire.TableRef;
@@ -73,7 +73,8 @@ public final class IdCollector {
    * collection for ever. The same node then sweeps up after retired incarnations, and enrolls the
    * others that have logs.
    */
-  public static void start(Context context, Owners owners, long graceMs, Consumer<Member> enroll) {
+  public static void start(
+      Context context, Membership owners, long graceMs, Consumer<Member> enroll) {
     long periodMs = Math.clamp(graceMs / 4, MIN_PERIOD_MS, MAX_PERIOD_MS);
     long bornMs = context.loop().nowMs();
     AtomicLong dueMs = new AtomicLong(bornMs);

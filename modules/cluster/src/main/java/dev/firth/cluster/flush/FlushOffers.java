@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
 import dev.firth.runtime.Futures;
+import dev.firth.tables.BucketLogs;
 import dev.firth.tables.Flush;
-import dev.firth.tables.Owners;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -66,8 +66,8 @@ final class FlushOffers {
     ends.remove(bucket);
   }
 
-  List<Owners.End> ends() {
-    return ends.entrySet().stream().map(e -> new Owners.End(e.getKey(), e.getValue())).toList();
+  List<BucketLogs.End> ends() {
+    return ends.entrySet().stream().map(e -> new BucketLogs.End(e.getKey(), e.getValue())).toList();
   }
 
   void close() {

@@ -53,8 +53,8 @@ final class HeldShares {
     count++;
     int length = share.rows().remaining();
     bucket.table().account().hold(length);
-// Its table's commit is owed from now on, or any number of tables could be let in meanwhile.
-bucket.table().account().reserve(1);
+    // Its table's commit is owed from now on, or any number of tables could be let in meanwhile.
+    bucket.table().account().reserve(1);
     Runnable forget = bucket.ids().keep(share.id());
     Runnable release =
         () -> {
@@ -62,7 +62,7 @@ bucket.table().account().reserve(1);
           held.remove(share.id(), answered);
           count--;
           bucket.table().account().hold(-length);
-bucket.table().account().reserve(-1);
+          bucket.table().account().reserve(-1);
           // Through the loop, as a long chain of successors would otherwise overflow the stack.
           bucket.table().context().loop().execute(() -> answered.complete(null));
         };

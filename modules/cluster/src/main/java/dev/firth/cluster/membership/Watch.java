@@ -94,7 +94,8 @@ public final class Watch {
   boolean vouchesForItself(long nowMs) {
     return state() == NodeRecord.State.LIVE
         && goneMs == NEVER
-        && nowMs - answeredMs < 3 * Timing.TRIP_MS / 2 && nowMs - aliveMs < Timing.LATE_MS;
+        && nowMs - answeredMs < 3 * Timing.TRIP_MS / 2
+        && nowMs - aliveMs < Timing.LATE_MS;
   }
 
   /**

@@ -11,8 +11,8 @@ import dev.firth.cluster.log.Part;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Timing;
+import dev.firth.tables.BucketLogs;
 import dev.firth.tables.Flush;
-import dev.firth.tables.Owners;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ final class Rescue {
    * @param ends of the buckets that had not changed hands when their records were read
    * @param earlier the offsets up to which other sealed logs hold rows that come before these
    */
-  record Records(Owners.Ends ends, List<Owners.End> earlier) {}
+  record Records(BucketLogs.Ends ends, List<BucketLogs.End> earlier) {}
 
   private final Context context;
   private final LogFlushWriter writer;

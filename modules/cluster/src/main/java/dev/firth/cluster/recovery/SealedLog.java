@@ -14,7 +14,7 @@ import dev.firth.cluster.log.Tail;
 import dev.firth.cluster.placement.BucketLoad;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
-import dev.firth.tables.Owners;
+import dev.firth.tables.BucketLogs;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.head.Evidence;
 import dev.firth.wire.ErrorCode;
@@ -251,8 +251,10 @@ final class SealedLog {
 
     Rescue.Records records =
         new Rescue.Records(
-            new Owners.Ends(
-                left.stream().map(read -> new Owners.End(read.bucket(), table.end(read))).toList(),
+            new BucketLogs.Ends(
+                left.stream()
+                    .map(read -> new BucketLogs.End(read.bucket(), table.end(read)))
+                    .toList(),
                 readMs,
                 false),
             reads.stream().flatMap(this::earlierTails).toList());
@@ -282,10 +284,10 @@ final class SealedLog {
   }
 
   /** The ends of the tails that come before this log's rows of a bucket. */
-  private Stream<Owners.End> earlierTails(Read read) {
+  private Stream<BucketLogs.End> earlierTails(Read read) {
     return read.record().tails().stream()
         .takeWhile(tail -> !tail.writer().equals(dead))
-        .map(tail -> new Owners.End(read.bucket(), tail.to()));
+        .map(tail -> new BucketLogs.End(read.bucket(), tail.to()));
   }
 
   /** The log may be erased after this, so no record may still need it. */

@@ -15,7 +15,7 @@ import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Progress;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.SharedReads;
-import dev.firth.tables.Owners;
+import dev.firth.tables.BucketLogs;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.Ticks;
 import dev.firth.wire.ErrorCode;
@@ -31,7 +31,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Answers {@link Owners#flushFor}: flushes a silent owner's rows from its log, without deposing it.
+ * Answers {@link BucketLogs#flushFor}: flushes a silent owner's rows from its log, without deposing
+ * it.
  *
  * <p>A log's unbroken prefix survives any seal, so its rows may be committed whatever becomes of
  * its writer. A slot that is found empty after some time proves that the writer had acknowledged
@@ -68,7 +69,7 @@ public final class SilentLogs {
     this.memory = tools.memory();
   }
 
-  public CompletableFuture<Owners.Flushed> flushFor(
+  public CompletableFuture<BucketLogs.Flushed> flushFor(
       TableRef table, String owner, List<Integer> buckets, List<Long> from) {
     CompletableFuture<StreamTable> head =
         context
@@ -85,7 +86,7 @@ public final class SilentLogs {
                     (described, log) -> flush(described, peek, log, buckets, from)));
   }
 
-  private CompletableFuture<Owners.Flushed> flush(
+  private CompletableFuture<BucketLogs.Flushed> flush(
       StreamTable table, Peek peek, Outcomes.SoFar log, List<Integer> buckets, List<Long> from) {
     List<List<Part>> pieces = byTick(table.ref(), LogFlushWriter.partsFrom(log.parts(), from));
     return Futures.map(pieces, piece -> rescue.flush(table, peek.log(), piece, from))
@@ -93,7 +94,7 @@ public final class SilentLogs {
         .thenCombine(
             ends(table.ref(), peek, log, buckets),
             (flushes, last) ->
-                new Owners.Flushed(
+                new BucketLogs.Flushed(
                     flushes,
                     Stream.concat(
                             pieces.stream().map(piece -> before(piece, from)), Stream.of(last))
@@ -101,7 +102,7 @@ public final class SilentLogs {
   }
 
   /** Where the log's writer has brought the buckets that it still owns, of these and its own. */
-  private CompletableFuture<Owners.Ends> ends(
+  private CompletableFuture<BucketLogs.Ends> ends(
       TableRef table, Peek peek, Outcomes.SoFar log, List<Integer> asked) {
     TableRecovery logged = TableRecovery.of(table, peek.holdings(), log.parts());
     Set<Integer> buckets = new TreeSet<>(asked);
@@ -115,9 +116,9 @@ public final class SilentLogs {
                         read ->
                             read.record().owner() instanceof Member owner
                                 && owner.id().equals(writer))
-                    .map(read -> new Owners.End(read.bucket(), logged.end(read)))
+                    .map(read -> new BucketLogs.End(read.bucket(), logged.end(read)))
                     .toList())
-        .thenApply(ends -> new Owners.Ends(ends, log.throughMs(), false));
+        .thenApply(ends -> new BucketLogs.Ends(ends, log.throughMs(), false));
   }
 
   private CompletableFuture<Peek> peek(String owner) {
@@ -210,12 +211,13 @@ public final class SilentLogs {
   }
 
   /** Where a piece's buckets end before it. */
-  private static Owners.Ends before(List<Part> piece, List<Long> from) {
-    Map<Integer, Owners.End> firsts = new TreeMap<>();
+  private static BucketLogs.Ends before(List<Part> piece, List<Long> from) {
+    Map<Integer, BucketLogs.End> firsts = new TreeMap<>();
     piece.stream()
         .flatMap(part -> LogFlushWriter.entriesFrom(part, from))
-        .forEach(e -> firsts.putIfAbsent(e.bucket(), new Owners.End(e.bucket(), e.offset())));
-    return new Owners.Ends(List.copyOf(firsts.values()), piece.getFirst().loggedWallMs(), false);
+        .forEach(e -> firsts.putIfAbsent(e.bucket(), new BucketLogs.End(e.bucket(), e.offset())));
+    return new BucketLogs.Ends(
+        List.copyOf(firsts.values()), piece.getFirst().loggedWallMs(), false);
   }
 
   private static void require(boolean possible, String otherwise) {

@@ -8,7 +8,7 @@ import dev.firth.runtime.Loop;
 import dev.firth.store.Blob;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
-import dev.firth.tables.Owners;
+import dev.firth.tables.Membership;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -70,7 +70,7 @@ public final class Letterbox {
   private long sent;
 
   /** The receiver is given each frame, with the incarnation that sent it. */
-  Letterbox(Context context, Owners owners, BiConsumer<String, ByteBuffer> receiver) {
+  Letterbox(Context context, Membership owners, BiConsumer<String, ByteBuffer> receiver) {
     this.context = context;
     this.loop = context.loop();
     this.storage = context.storage();

@@ -18,6 +18,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Timing;
 import dev.firth.store.DamagedException;
+import dev.firth.tables.Membership;
 import dev.firth.tables.Owners;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
@@ -219,7 +220,7 @@ public final class Router {
   }
 
   private CompletableFuture<byte[]> askPeer(Member owner, byte[] request) {
-    if (owners.condition(owner.id()) == Owners.Condition.OUT_OF_REACH) {
+    if (owners.condition(owner.id()) == Membership.Condition.OUT_OF_REACH) {
       owners.doubt(owner.id());
       return owners.callByLetter(owner.id(), WRITTEN, request);
     }

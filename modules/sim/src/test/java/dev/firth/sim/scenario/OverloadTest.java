@@ -22,7 +22,6 @@ class OverloadTest {
   }
 
   @Test
-  
   void rowsAreVisibleInTimeOnNodesWithTooManyTables() {
     Hardware quarter = new Hardware(0.3, 1, 1_000, false, true);
     Workload.Table all = new Workload.Table("t", 4, 3.5, 4_000, 1);

@@ -9,7 +9,7 @@ import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
 import dev.firth.runtime.Timing;
-import dev.firth.tables.Owners;
+import dev.firth.tables.Membership;
 import dev.firth.tables.Peer;
 import dev.firth.wire.TableName;
 import java.util.Comparator;
@@ -30,12 +30,12 @@ final class Candidates {
   /** With a tenth of the nodes dead, this many are all dead for one table in ten thousand. */
   private static final int PROBED = 4;
 
-  private record Answer(Owners.Room room) {}
+  private record Answer(Membership.Room room) {}
 
   private record Probe(Peer peer, CompletableFuture<Answer> answer) {}
 
   private final Loop loop;
-  private final Owners owners;
+  private final Membership owners;
   private final Peers peers;
 
   Candidates(Context context, Peers peers) {
@@ -70,9 +70,10 @@ final class Candidates {
     int rank = Math.max(0, order.indexOf(self));
     int doublings = Integer.SIZE - Integer.numberOfLeadingZeros(rank / PROBED);
     List<Probe> probes = probe(order);
-    return first(probes, Owners.Room.ROOMY)
+    return first(probes, Membership.Room.ROOMY)
         .thenCompose(
-            roomy -> roomy.isPresent() ? completedFuture(roomy) : first(probes, Owners.Room.FULL))
+            roomy ->
+                roomy.isPresent() ? completedFuture(roomy) : first(probes, Membership.Room.FULL))
         .thenCompose(
             found ->
                 found.isPresent()
@@ -82,10 +83,11 @@ final class Candidates {
 
   /** One of the first few nodes in order that has room to spare. */
   CompletableFuture<Optional<Peer>> withRoom(TableName table) {
-    return first(probe(order(table)), Owners.Room.ROOMY);
+    return first(probe(order(table)), Membership.Room.ROOMY);
   }
 
-  private static CompletableFuture<Optional<Peer>> first(List<Probe> probes, Owners.Room worst) {
+  private static CompletableFuture<Optional<Peer>> first(
+      List<Probe> probes, Membership.Room worst) {
     CompletableFuture<Optional<Peer>> first = completedFuture(Optional.empty());
     for (Probe probe : probes) {
       CompletableFuture<Optional<Peer>> fit =
@@ -101,7 +103,11 @@ final class Candidates {
   /** Asks the first few all at once. Once another node has answered, the rest get a trip more. */
   private List<Probe> probe(List<Peer> order) {
     List<Probe> probes =
-        order.stream().filter(peer -> owners.condition(peer.id()) != Owners.Condition.OUT_OF_REACH).limit(PROBED).map(peer -> new Probe(peer, probe(peer).copy())).toList();
+        order.stream()
+            .filter(peer -> owners.condition(peer.id()) != Membership.Condition.OUT_OF_REACH)
+            .limit(PROBED)
+            .map(peer -> new Probe(peer, probe(peer).copy()))
+            .toList();
     Runnable giveUp = () -> probes.forEach(probe -> probe.answer().cancel(false));
     for (Probe probe : probes) {
       if (!probe.peer().equals(owners.self())) {

@@ -35,6 +35,8 @@ public record Context(
     return new ManifestIndex(loop, storage, heads, table);
   }
 
-/** Whether this node has had no idle CPU for the last moment. */
-boolean cpuIsFull() { return loop.utilization() > 0.95; }
+  /** Whether this node has had no idle CPU for the last moment. */
+  boolean cpuIsFull() {
+    return loop.utilization() > 0.95;
+  }
 }

@@ -2,8 +2,8 @@ package dev.firth.tables.commit;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.tables.BucketLogs;
 import dev.firth.tables.Flush;
-import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
 import dev.firth.tables.Ticks;
 import dev.firth.tables.head.Progress;
@@ -26,9 +26,9 @@ final class SilentOwners {
   /** What has been read of one owner's log. */
   private static final class Reading {
     final List<Flush> flushes = new ArrayList<>();
-    final List<Owners.Ends> ends = new ArrayList<>();
+    final List<BucketLogs.Ends> ends = new ArrayList<>();
     List<Integer> buckets = List.of();
-long againMs = Long.MIN_VALUE;
+    long againMs = Long.MIN_VALUE;
   }
 
   private final Context context;
@@ -45,9 +45,9 @@ long againMs = Long.MIN_VALUE;
   }
 
   /** What is of use to a head. Times beyond {@code latestMs} are those of a wrong clock. */
-  Owners.Flushed usableBy(Progress head, long latestMs) {
+  BucketLogs.Flushed usableBy(Progress head, long latestMs) {
     List<Flush> flushes = new ArrayList<>();
-    List<Owners.Ends> ends = new ArrayList<>();
+    List<BucketLogs.Ends> ends = new ArrayList<>();
     long cutMs = Collections.min(head.throughMs());
     for (Reading reading : readings.values()) {
       reading.flushes.removeIf(
@@ -66,7 +66,7 @@ long againMs = Long.MIN_VALUE;
                 reading.flushes.isEmpty()
                     && reading.ends.isEmpty()
                     && loop.nowMs() >= reading.againMs);
-    return new Owners.Flushed(flushes, ends);
+    return new BucketLogs.Flushed(flushes, ends);
   }
 
   /**
@@ -77,8 +77,11 @@ long againMs = Long.MIN_VALUE;
   void read(Peer owner, List<Integer> buckets, List<Long> reach, long cutMs) {
     Reading reading = readings.computeIfAbsent(owner, _ -> new Reading());
     // The owner may have been given a bucket since it fell silent.
-if (reading.againMs == Long.MAX_VALUE || (loop.nowMs() < reading.againMs && reading.buckets.containsAll(buckets))) { return; }
-reading.buckets = buckets;
+    if (reading.againMs == Long.MAX_VALUE
+        || (loop.nowMs() < reading.againMs && reading.buckets.containsAll(buckets))) {
+      return;
+    }
+    reading.buckets = buckets;
     // A reading from before the cut's time cannot be the last. After any other, a tick must pass.
     long earlyMs = cutMs - loop.wallMs();
     long againMs =

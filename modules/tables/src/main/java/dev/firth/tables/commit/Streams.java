@@ -4,11 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.rows.SoughtRows;
 import dev.firth.runtime.Futures;
+import dev.firth.tables.BucketLogs;
 import dev.firth.tables.CompactionPauses;
 import dev.firth.tables.Definition;
 import dev.firth.tables.Flush;
 import dev.firth.tables.ImportTables;
-import dev.firth.tables.Owners;
+import dev.firth.tables.Membership;
 import dev.firth.tables.RowSearch;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.StreamTables;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Tables as ingest sees them. */
 public final class Streams implements StreamTables {
   private final Heads heads;
-  private final Owners owners;
+  private final Membership owners;
   private final Commits commits;
   private final CompactionPauses pauses;
   private final HeadUpgrade upgrade;
@@ -121,7 +122,7 @@ public final class Streams implements StreamTables {
 
   @Override
   public CompletableFuture<Optional<StreamTable>> rescue(
-      TableRef table, List<Flush> flushes, String incarnation, Owners.Ends ends) {
+      TableRef table, List<Flush> flushes, String incarnation, BucketLogs.Ends ends) {
     return offer(table, flushes, true, new Change.Sealed(incarnation, ends));
   }
 

@@ -9,7 +9,7 @@ import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.store.Stored;
-import dev.firth.tables.Owners;
+import dev.firth.tables.Membership;
 import dev.firth.wire.TableName;
 import java.util.Comparator;
 import java.util.List;
@@ -58,7 +58,7 @@ final class NameList {
   }
 
   /** The names, which this node also brings up to date if that falls to it. */
-  CompletableFuture<List<TableName>> tend(Owners owners) {
+  CompletableFuture<List<TableName>> tend(Membership owners) {
     return refresh()
         .thenCompose(
             sound -> {
