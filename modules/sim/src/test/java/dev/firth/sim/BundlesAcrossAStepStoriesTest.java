@@ -42,10 +42,12 @@ final class BundlesAcrossAStepStoriesTest {
 
       story.faults.cutFromStore(Story.at(coordinator, Step.SEGMENT), true, 1_000);
       story.world.run(800);
-      story.faults.crash(coordinator, 500);
-      story.until(() -> story.rig.running().size() == 3);
       List<Host> blind = new ArrayList<>(story.rig.running());
       refuseVerdicts(story, blind);
+      story.faults.crash(coordinator, 500);
+      story.until(() -> story.rig.running().size() == 3);
+      blind.clear();
+      blind.addAll(story.rig.running());
       story.rig.checks().storeClockIsWrong(Story.DAY_MS);
       story.rig.store().setStamps(ms -> ms + STEP_MS);
       story.world.run(40_000);

@@ -15,9 +15,6 @@ final class SlowMachinesStoriesTest {
   private static final long SPELL_MS = 6_000;
 
   @Test
-  @ExpectedToFail(
-      value = "A wait for a core makes a timer as late as a stop does, and witnesses have a lull",
-      withExceptions = AssertionError.class)
   void noNodeGivesWayWhenAllWaitForCoresNowAndThen() {
     for (long seed = 0; seed < SEEDS; seed++) {
       Story story = new Story(seed, 16);

@@ -83,7 +83,6 @@ class TimeLimitStoriesTest {
     assertThat((threeMs - oneMs) / 10).as("what two more add, in ms").isLessThan(1_000);
   }
 
-  /** Two seeds of five once missed the limit. The test after this shows that a few still do. */
   @Test
   void nearlyAllRunsKeepTheirTimeThoughASpreadTablesCommittersArePausedInTurn() {
     for (long apartMs : List.of(2_000L, 2_600L)) {
@@ -98,9 +97,6 @@ class TimeLimitStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each successor may be paused before its first swap, three times in a row",
-      withExceptions = AssertionError.class)
   void rowsAreVisibleInTimeThoughASpreadTablesCommittersArePausedInTurn() {
     LongStream seeds = LongStream.range(0, MANY_SEEDS).parallel();
     assertThat(seeds.noneMatch(s -> longestLagMsWhenCommittersArePaused(s, 2_600) > VISIBLE_MS))

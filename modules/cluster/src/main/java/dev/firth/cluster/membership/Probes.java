@@ -48,6 +48,7 @@ final class Probes {
    * @param owns whether it has any bucket
    * @param well whether its heartbeats land, and nothing hinders it
    * @param lossy whether the store loses many of its requests, so that what gets through is luck
+   * @param crowded whether it has lately waited for cores
    * @param passed whether the trial succeeded, if there was one
    */
   record Answer(
@@ -56,6 +57,7 @@ final class Probes {
       boolean owns,
       boolean well,
       boolean lossy,
+      boolean crowded,
       boolean passed,
       Roster.@Nullable Update update,
       ClusterClock.@Nullable Time time) {}
@@ -69,6 +71,7 @@ final class Probes {
         boolean owns,
         boolean well,
         boolean lossy,
+        boolean crowded,
         boolean passed)
         implements Outcome {}
 
@@ -85,6 +88,7 @@ final class Probes {
   private final Roster roster;
   private final Heartbeat heartbeat;
   private final ClusterClock clock;
+  private final StallMeter stalls;
   private final BooleanSupplier well;
   private final Map<String, Caller> callers = new HashMap<>();
   private boolean catchingUp;
@@ -95,11 +99,13 @@ final class Probes {
       Roster roster,
       Heartbeat heartbeat,
       ClusterClock clock,
+      StallMeter stalls,
       BooleanSupplier well) {
     this.context = context;
     this.roster = roster;
     this.heartbeat = heartbeat;
     this.clock = clock;
+    this.stalls = stalls;
     this.well = well;
     context.peers().serve(PROBE, body -> answer(Json.read(body, Request.class)));
     context.life().every(Timing.MEMORY_MS, () -> callers.values().removeIf(this::longAgo));
@@ -180,14 +186,20 @@ final class Probes {
     }
     return answer.record() instanceof Stored<NodeRecord> record
         ? new Outcome.Answered(
-            record, answer.quiet(), answer.owns(), answer.well(), answer.lossy(), answer.passed())
+            record,
+            answer.quiet(),
+            answer.owns(),
+            answer.well(),
+            answer.lossy(),
+            answer.crowded(),
+            answer.passed())
         : new Outcome.Gone();
   }
 
   private CompletableFuture<byte[]> answer(Request request) {
     if (context.life().over() || !request.to().equals(context.self().id())) {
       return completedFuture(
-          Json.write(new Answer(null, false, false, false, false, false, null, null)));
+          Json.write(new Answer(null, false, false, false, false, false, false, null, null)));
     }
     clock.hear(request.time());
     callers.put(request.from(), new Caller(context.loop().nowMs(), request.busy()));
@@ -204,6 +216,7 @@ final class Probes {
                         owns,
                         well.getAsBoolean(),
                         context.storage().lossy(),
+                        stalls.latelyWaitedForCores(),
                         passed,
                         roster.since(request.roster()),
                         clock.time())));
