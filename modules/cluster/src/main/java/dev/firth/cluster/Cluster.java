@@ -345,6 +345,11 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
+  public boolean answers(String incarnation) {
+    return current.roster.member(incarnation).filter(current.health::answers).isPresent();
+  }
+
+  @Override
   public List<Peer> heirs(String incarnation) {
     return current.roster.member(incarnation).stream()
         .flatMap(member -> current.health.heirs(member).stream())

@@ -54,6 +54,11 @@ public interface Membership {
     return Condition.WELL;
   }
 
+  /** Whether an incarnation has just answered a probe. Most are not probed from here. */
+  default boolean answers(String incarnation) {
+    return false;
+  }
+
   /** The nodes that take over from an incarnation, as far as this one knows. */
   default List<Peer> heirs(String incarnation) {
     return List.of();
