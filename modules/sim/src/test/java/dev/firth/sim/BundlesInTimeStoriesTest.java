@@ -49,9 +49,7 @@ final class BundlesInTimeStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A bundle takes three exchanges of letters, and two more if an owner is full",
-      withExceptions = TimeoutException.class)
+  
   void soAreTheyForEverySeed() throws TimeoutException {
     long[] late =
         LongStream.range(12, 200).parallel().filter(BundlesInTimeStoriesTest::isLate).toArray();

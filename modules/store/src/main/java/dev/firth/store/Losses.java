@@ -1,5 +1,6 @@
 package dev.firth.store;
 
+import java.util.function.BooleanSupplier;
 import dev.firth.runtime.Loop;
 
 /**
@@ -17,11 +18,11 @@ final class Losses {
   static final long MEMORY_MS = 5_000;
 
   private final Loop loop;
+private final BooleanSupplier knownLossy;
   private double share;
   private volatile long untilMs = Long.MIN_VALUE;
 
-  Losses(Loop loop) {
-    this.loop = loop;
+  Losses(Loop loop, BooleanSupplier knownLossy) { this.loop = loop; this.knownLossy = knownLossy;
   }
 
   void succeeded(boolean atFirstTry) {
@@ -33,6 +34,6 @@ final class Losses {
 
   /** This may be asked on any thread. */
   boolean many() {
-    return loop.nowMs() < untilMs;
+    return loop.nowMs() < untilMs || knownLossy.getAsBoolean();
   }
 }

@@ -68,12 +68,15 @@ public final class Storage {
     Supplier<CompletableFuture<?>> witness = Futures::done;
   }
 
-  public Storage(Loop loop, Store store) {
+  public Storage(Loop loop, Store store) { this(loop, store, () -> false); }
+
+/** For a caller with too few requests to tell by itself that the store is {@link #lossy}. */
+public Storage(Loop loop, Store store, BooleanSupplier knownLossy) {
     this.loop = loop;
     this.store = store;
     this.smallHedges = new Hedges(64);
     this.largeHedges = new Hedges(3);
-    this.losses = new Losses(loop);
+    this.losses = new Losses(loop, knownLossy);
     this.damage = new Damage(loop);
     this.stuckPuts = new StuckPuts(loop);
     this.marks = new Marks(loop, this);
