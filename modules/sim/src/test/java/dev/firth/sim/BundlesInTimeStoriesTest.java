@@ -17,7 +17,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes of several keys keep their times through cuts, repeats and wrong clocks. */
 final class BundlesInTimeStoriesTest {
@@ -49,7 +48,6 @@ final class BundlesInTimeStoriesTest {
   }
 
   @Test
-  
   void soAreTheyForEverySeed() throws TimeoutException {
     long[] late =
         LongStream.range(12, 200).parallel().filter(BundlesInTimeStoriesTest::isLate).toArray();

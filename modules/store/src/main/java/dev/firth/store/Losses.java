@@ -1,7 +1,7 @@
 package dev.firth.store;
 
-import java.util.function.BooleanSupplier;
 import dev.firth.runtime.Loop;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells a store that loses or refuses requests at random from one that is slow or down. Only in the
@@ -18,11 +18,13 @@ final class Losses {
   static final long MEMORY_MS = 5_000;
 
   private final Loop loop;
-private final BooleanSupplier knownLossy;
+  private final BooleanSupplier knownLossy;
   private double share;
   private volatile long untilMs = Long.MIN_VALUE;
 
-  Losses(Loop loop, BooleanSupplier knownLossy) { this.loop = loop; this.knownLossy = knownLossy;
+  Losses(Loop loop, BooleanSupplier knownLossy) {
+    this.loop = loop;
+    this.knownLossy = knownLossy;
   }
 
   void succeeded(boolean atFirstTry) {

@@ -68,10 +68,12 @@ public final class Storage {
     Supplier<CompletableFuture<?>> witness = Futures::done;
   }
 
-  public Storage(Loop loop, Store store) { this(loop, store, () -> false); }
+  public Storage(Loop loop, Store store) {
+    this(loop, store, () -> false);
+  }
 
-/** For a caller with too few requests to tell by itself that the store is {@link #lossy}. */
-public Storage(Loop loop, Store store, BooleanSupplier knownLossy) {
+  /** For a caller with too few requests to tell by itself that the store is {@link #lossy}. */
+  public Storage(Loop loop, Store store, BooleanSupplier knownLossy) {
     this.loop = loop;
     this.store = store;
     this.smallHedges = new Hedges(64);

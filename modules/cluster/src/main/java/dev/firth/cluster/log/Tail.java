@@ -9,13 +9,21 @@ import java.util.List;
  * stays on the store until the head covers them.
  *
  * @param oldestMs the time of day at which the first was logged. It only tells when they are late.
+ * @param ownedMs a time of day, after the seal, at which the bucket had not yet changed hands
  */
-public record Tail(Member writer, long from, long to, long oldestMs) {
+public record Tail(Member writer, long from, long to, long oldestMs, long ownedMs) {
   /** What is left of these tails once the head has reached an offset. */
   public static List<Tail> beyond(List<Tail> tails, long committed) {
     return tails.stream()
         .filter(tail -> tail.to > committed)
-        .map(tail -> new Tail(tail.writer, Math.max(tail.from, committed), tail.to, tail.oldestMs))
+        .map(
+            tail ->
+                new Tail(
+                    tail.writer,
+                    Math.max(tail.from, committed),
+                    tail.to,
+                    tail.oldestMs,
+                    tail.ownedMs))
         .toList();
   }
 }

@@ -40,7 +40,7 @@ final class Rescue {
   /**
    * What the buckets' records add to a sealed log's rows.
    *
-   * @param ends of the buckets that had not changed hands when their records were read
+   * @param ends of the buckets, through a time at which none had changed hands
    * @param earlier the offsets up to which other sealed logs hold rows that come before these
    */
   record Records(BucketLogs.Ends ends, List<BucketLogs.End> earlier) {}

@@ -20,6 +20,7 @@ import dev.firth.tables.head.Evidence;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -251,13 +252,7 @@ final class SealedLog {
 
     Rescue.Records records =
         new Rescue.Records(
-            new BucketLogs.Ends(
-                left.stream()
-                    .map(read -> new BucketLogs.End(read.bucket(), table.end(read)))
-                    .toList(),
-                readMs,
-                false),
-            reads.stream().flatMap(this::earlierTails).toList());
+            ends(table, reads, readMs), reads.stream().flatMap(this::earlierTails).toList());
     CompletableFuture<Optional<StreamTable>> rescued =
         tools.rescue().finish(source.log(), table.parts(), begun, records);
     CompletableFuture<List<Read>> handed = handOn(table, left, begun.head().orElseThrow(), rescued);
@@ -273,6 +268,26 @@ final class SealedLog {
                             committed(
                                 head.get(),
                                 Stream.concat(reads.stream(), swapped.stream()).toList()))));
+  }
+
+  /**
+   * Where the buckets end. Of those that another heir has handed on, it repeats that one's word.
+   */
+  private BucketLogs.Ends ends(TableRecovery table, List<Read> reads, long readMs) {
+    List<BucketLogs.End> ends = new ArrayList<>();
+    long throughMs = readMs;
+    for (Read read : reads) {
+      if (read.record().ownedBy(dead)) {
+        ends.add(new BucketLogs.End(read.bucket(), table.end(read)));
+      }
+      for (Tail tail : read.record().tails()) {
+        if (tail.writer().equals(dead)) {
+          ends.add(new BucketLogs.End(read.bucket(), tail.to()));
+          throughMs = Math.min(throughMs, tail.ownedMs());
+        }
+      }
+    }
+    return new BucketLogs.Ends(ends, throughMs, false);
   }
 
   private List<Read> stillOwned(List<Read> reads) {
@@ -355,7 +370,8 @@ final class SealedLog {
         Optional.ofNullable(successors.join().get(new BucketLoad.Key(read.table(), read.bucket())))
             .filter(tools.health()::seemsWell)
             .orElseGet(() -> directory.place(read, head));
-    List<Tail> tails = table.tails(read, head.committed(read.bucket()), ids.through());
+    List<Tail> tails =
+        table.tails(read, head.committed(read.bucket()), ids.through(), context.loop().wallMs());
     return directory.records().handOver(read, next, ids, tails);
   }
 

@@ -152,7 +152,7 @@ public record TableRecovery(
    *
    * @param end the offset after the bucket's last row in the log
    */
-  List<Tail> tails(BucketRecords.Read read, long committed, long end) {
+  List<Tail> tails(BucketRecords.Read read, long committed, long end, long wallMs) {
     List<Tail> tails = new ArrayList<>(Tail.beyond(read.record().tails(), committed));
     long from = Math.max(committed, read.record().ids().through());
     if (from < end) {
@@ -167,7 +167,8 @@ public record TableRecovery(
                   () ->
                       new IllegalStateException(
                           "The log lacks offset %d of %s".formatted(from, read)));
-      tails.add(new Tail(requireNonNull(read.record().owner()), from, end, first.loggedWallMs()));
+      tails.add(
+          new Tail(requireNonNull(read.record().owner()), from, end, first.loggedWallMs(), wallMs));
     }
     return tails;
   }
