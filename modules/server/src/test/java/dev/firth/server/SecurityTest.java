@@ -443,6 +443,9 @@ class SecurityTest {
     assertThat(before).doesNotContain("fresh");
     assertThat(with.json().findValuesAsText("row")).containsExactly("2");
     assertThat(retry.json().findValuesAsText("duplicate")).containsExactly("true");
+    String reader = "Bearer " + token(Scope.READ, "*");
+    assertThat(cluster.send(1, "GET", "/metrics", "", "Authorization", reader).text())
+        .contains("firth_rescued_rows_total{table=\"fleet.growing\"} 3");
   }
 
   private static String token(Scope scope, String tables) {

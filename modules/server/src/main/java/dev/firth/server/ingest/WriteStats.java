@@ -1,5 +1,7 @@
 package dev.firth.server.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.runtime.Histogram;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -35,6 +37,8 @@ public final class WriteStats {
   private final Histogram ackTimes = new Histogram();
   private final Map<Key, Refused> refusals = new ConcurrentHashMap<>();
 
+  private final Map<String, Long> rescuedRows = new ConcurrentHashMap<>();
+
   public WriteStats(LongSupplier wallMs) {
     this.wallMs = wallMs;
   }
@@ -47,12 +51,21 @@ public final class WriteStats {
     refused(table, refusal.code(), refusal.getMessage());
   }
 
-  /** Counts the receipt if it is a refusal, and returns it. */
+  /** Counts the receipt if it is a refusal or has rescued rows, and returns it. */
   public Receipt answered(String table, Receipt receipt) {
     if (receipt.error() instanceof Receipt.Problem problem) {
       refused(table, ErrorCode.parse(problem.code()), problem.message());
+    } else if (!receipt.badRows().isEmpty()
+        && !requireNonNull(receipt.parts()).getFirst().duplicate()) {
+      boolean named = rescuedRows.size() < MAX_ENTRIES || rescuedRows.containsKey(table);
+      rescuedRows.merge(named ? table : NO_TABLE, (long) receipt.badRows().size(), Long::sum);
     }
     return receipt;
+  }
+
+  /** By table, how many bad rows have been kept. */
+  public Map<String, Long> rescuedRows() {
+    return Map.copyOf(rescuedRows);
   }
 
   public void refused(String table, ErrorCode code, String message) {

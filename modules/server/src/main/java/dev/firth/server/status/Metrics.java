@@ -143,6 +143,12 @@ public final class Metrics {
                         String.valueOf(one.retry())),
                     one.count()));
     out.counter("refused_writes", "Refusals that this node gave to clients' writes.", refusals);
+    Map<Labels, Long> rescued = new HashMap<>();
+    intake
+        .stats()
+        .rescuedRows()
+        .forEach((table, rows) -> rescued.put(Labels.of("table", table), rows));
+    out.counter("rescued_rows", "Bad rows that were sent to this node, and kept.", rescued);
   }
 
   private static void addTables(Exposition out, NodeStatus status) {
