@@ -1,5 +1,7 @@
 # Bundles in the place of rounds
 
+The misses below were taken up in [cheaper bundles](cheaper-bundles.md) and [keeping the 15 s](bundles-in-trouble.md), which also correct two of its guesses.
+
 ## The problem
 
 A gateway sends the rows of many robots in one write, so the write has a share in many buckets, on many nodes. In 0.3.0 the client split it, each owner gathered its share,

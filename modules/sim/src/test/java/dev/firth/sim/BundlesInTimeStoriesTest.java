@@ -9,11 +9,8 @@ import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
-import dev.firth.sim.world.Violation;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -44,26 +41,7 @@ final class BundlesInTimeStoriesTest {
   /** Most need all three owners, some only two, and none waits in a client's window. */
   @Test
   void soAreWritesThatKeepComingFromManySenders() {
-    LongStream.range(0, 12).parallel().forEach(BundlesInTimeStoriesTest::postWhileAllAreCutApart);
-  }
-
-  @Test
-  void soAreTheyForEverySeed() throws TimeoutException {
-    long[] late =
-        LongStream.range(12, 200).parallel().filter(BundlesInTimeStoriesTest::isLate).toArray();
-    if (late.length > 0) {
-      throw new TimeoutException("Seeds " + Arrays.toString(late) + " miss the 15 s");
-    }
-  }
-
-  private static boolean isLate(long seed) {
-    try {
-      postWhileAllAreCutApart(seed);
-      return false;
-    } catch (Violation e) {
-      assertThat(e).hasMessageStartingWith("P6 15 s");
-      return true;
-    }
+    LongStream.range(0, 200).parallel().forEach(BundlesInTimeStoriesTest::postWhileAllAreCutApart);
   }
 
   private static void postWhileAllAreCutApart(long seed) {
