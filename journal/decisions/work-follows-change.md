@@ -69,6 +69,30 @@ A table of several GB/s can reach the first, and should then raise `firth.compac
 
 With 10 million files a commit puts 38 kB where a new table's puts 28, and we saw no difference in CPU beyond the noise. So we did not build a cache of the list's compressed blocks, which would save CPU and no bytes.
 
+## Measured again, for one day's work
+
+One node with `--memory 1g`, on three cores of a busy machine, one run each. Retention dropped one day of thirty, and had first to index the whole table. The manifests were an engine's, as above.
+Collection is mostly waiting: the minute for which an expired snapshot is spared, and a grace period of 12 s. Its CPU was at most 1 s.
+
+| Files | Dropped | Retention | Root | Collection | In all | Peak memory |
+|---|---|---|---|---|---|---|
+| 1 million | 32,768 | 14 s | 2 s | 85 s | 101 s | 601 MB |
+| 10 million | 327,680 | 76 s | 2 s | 83 s | 161 s | 599 MB |
+
+Commits of five small writes a second, on a node that had just started, three runs each in turn:
+
+| Full manifests | Files | Put for each commit | Oldest invisible row | CPU for each tick | Of that, on the threads that build commits (one or two runs) |
+|---|---|---|---|---|---|
+| 1 | 33,000 | 14-16 kB | 2.2-2.3 s | 64-75 ms | 3 ms |
+| 306 | 10 million | 24-26 kB | 2.1-2.2 s | 86-125 ms | 3 ms |
+| 3,000 | 98 million | 109-110 kB | 2.2-2.3 s | 118-133 ms | 8 ms |
+
+The rest of the difference was on the store's and upkeep's threads. We take it for compaction's first survey of the manifests, but did not wait for that to end.
+Our first runs stored only 64 of the listed manifests. The survey no longer stops at 64, so the node rightly found the table damaged, and two runs had no commits at all.
+
+`ManifestCountTest` follows the real choice of merges through ten million files of 120 bytes an entry. With 26, 64, 300 and 1,024 files to a commit it ends with 261, 311, 532 and 314 manifests.
+So the count follows the files and not the commits, and at the worst of those rates 45,000 manifests take 850 million files. That is nine times the 95 million that the busiest table would have in 30 days without compaction. Nothing refuses such a table.
+
 ## What went wrong
 
 - Our first tests let Iceberg's Java library clean up after its own expiry, on a table without the guard branch. It deleted a file that had been removed and then added again, and it deleted the manifests through which Firth would have found the files to collect, so those stayed. We took the first for our own bug. With the library's deletes turned off, both tests passed. Both were [fixed later](../bugs/expiry-deleted-a-live-file.md).
