@@ -113,6 +113,21 @@ class IdempotencyKeyTest extends HistoryFixture {
     assertThat(twice(commit)).containsOnly(500);
   }
 
+  @Test
+  void aHeaderThatIsNoUuidIsNoKey() {
+    byte[] body = Json.write(Map.of("namespace", List.of("fleet")));
+    ApiRequest create =
+        new ApiRequest(
+            "POST",
+            List.of("v1", "namespaces"),
+            Map.of(),
+            Map.of("idempotency-key", "none"),
+            body,
+            Access.OPEN);
+
+    assertThat(twice(create)).containsExactly(200, 409);
+  }
+
   private void otherCommits(int count) {
     for (int i = 0; i < count; i++) {
       cluster.node(0).call("POST", EVENTS, set("other", Integer.toString(i), List.of()));

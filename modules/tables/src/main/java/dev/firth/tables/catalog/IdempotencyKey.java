@@ -8,6 +8,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
@@ -17,9 +18,14 @@ import java.util.zip.CRC32C;
  *     not taken for a repeat and dropped
  */
 record IdempotencyKey(UUID key, String requestId) {
+  private static final Pattern UUID_TEXT =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+  /** Writers may send the header with every call, for their write IDs. Only a UUID is a key. */
   static Optional<IdempotencyKey> of(ApiRequest request) {
-    return Optional.ofNullable(
-            request.headers().getOrDefault("idempotency-key", request.query().get("commitId")))
+    return Optional.ofNullable(request.headers().get("idempotency-key"))
+        .filter(UUID_TEXT.asMatchPredicate())
+        .or(() -> Optional.ofNullable(request.query().get("commitId")))
         .map(IdempotencyKey::parse)
         .map(key -> new IdempotencyKey(key, requestId(key, request)));
   }
@@ -41,8 +47,7 @@ record IdempotencyKey(UUID key, String requestId) {
     try {
       return UUID.fromString(text);
     } catch (IllegalArgumentException e) {
-      throw new FirthException(
-          ErrorCode.INVALID, "The catalog's idempotency keys must be UUIDs", e);
+      throw new FirthException(ErrorCode.INVALID, "commitId must be a UUID", e);
     }
   }
 }
