@@ -89,8 +89,9 @@ def busy_points(page: Browser) -> int:
 
 
 def owner_first(cluster: DevCluster) -> list[Node]:
+    """The owner, and then the nodes that follow it by name. The next two keep its charts."""
     name = cluster.request("GET", "/api/tables/test.events/buckets")[1]["buckets"][0]["node"]
-    return sorted(cluster.nodes, key=lambda node: node.name != name)
+    return sorted(cluster.nodes, key=lambda node: (node.name < name, node.name))
 
 
 def await_refresh(page: Browser) -> None:
@@ -185,7 +186,7 @@ def test_failures_are_plain_to_see_and_erase_nothing(tmp_path: Path, page: Brows
         with streaming(cluster, "test.events", FLEET):
             eventually(lambda: busy_points(page) >= 3 or None, "a chart")
         await_exit(drained.pid)
-        owner, spare, last = owner_first(cluster)
+        owner, last, spare = owner_first(cluster)
         page.open(last.http)
         shows(page, "#headline", "3 of 3")  # A drained node is no failure.
         eventually(

@@ -13,6 +13,7 @@ A figure now says whether it is complete. While a member is unreachable or not r
 | Where do idle tables come from? | The list of names, which includes dropped tables; a listing of the catalog | A listing, reused for 50 ms for each table that it found. |
 
 Handoffs and refusals are still lost with the process that counted them, so a drain's own handoff leaves the page with its node.
+A chart is lost if its node and both keepers go. The browser test did that by accident in one run of five, when it removed three nodes of four.
 
 ## Handoffs that counted several times
 
