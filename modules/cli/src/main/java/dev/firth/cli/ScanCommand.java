@@ -61,7 +61,8 @@ final class ScanCommand implements Callable<Integer> {
   @Option(
       names = "--where",
       paramLabel = "CONDITION",
-      description = "A column, one of = != < <= > >=, and a value. May be repeated.")
+      description =
+          "A column, one of = != < <= > >=, and a value; or 'COLUMN is [not] null'. May be repeated.")
   List<String> conditions = new ArrayList<>();
 
   @Option(

@@ -23,6 +23,8 @@ public final class Conditions {
   private static final Pattern COMPARISON =
       Pattern.compile("\\s*(.+?)\\s*(!=|<=|>=|=|<|>)\\s*('?)(.*?)\\3\\s*", Pattern.DOTALL);
 
+  private static final Pattern NULL_TEST =
+      Pattern.compile("(?i)\\s*([^=<>]+?)\\s+is\\s+(not\\s+)?null\\s*");
   private static final Pattern OPERATOR_START = Pattern.compile("[=<>!]");
   private static final Pattern FINER_THAN_MICROS = Pattern.compile("\\.\\d{6}0*[1-9]");
 
@@ -96,6 +98,13 @@ public final class Conditions {
   }
 
   private void add(Schema schema, String condition) {
+    Matcher test = NULL_TEST.matcher(condition);
+    if (test.matches()) {
+      Expression.Operation operation =
+          test.group(2) == null ? Expression.Operation.IS_NULL : Expression.Operation.NOT_NULL;
+      add(schema, new Term(column(schema, test.group(1)).fieldId(), operation, ""));
+      return;
+    }
     Matcher parts = COMPARISON.matcher(condition);
     if (!parts.matches()) {
       throw new IllegalArgumentException("A condition is like speed>=1.5, not '" + condition + "'");
@@ -136,6 +145,12 @@ public final class Conditions {
           "Cannot compare '" + name + "', which is in a list or a map");
     }
     Type type = column.type();
+    if (type.isPrimitiveType()
+        && (operation == Expression.Operation.IS_NULL
+            || operation == Expression.Operation.NOT_NULL)) {
+      filter = Expressions.and(filter, Expressions.predicate(operation, name));
+      return;
+    }
     // As in SQL, no comparison is true of a null.
     filter = Expressions.and(filter, Expressions.notNull(name));
     try {

@@ -30,6 +30,7 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.data.parquet.GenericParquetReaders;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -237,6 +238,18 @@ class ErasureTest {
 
     assertThat(engine.numbers()).isEqualTo(numbers(50_000, n -> n % 9 >= 5));
     assertThat(node.storedFiles()).hasSize(1);
+  }
+
+  @Test
+  void rowsCanBeChosenByNulls() {
+    Engine engine = new Engine(node);
+    node.write(OneNode.SELF, "{'robot': 1, 'n': 0, 'note': 'x'}\n{'robot': 1, 'n': 1}");
+    engine.table().updateSchema().addColumn("added", Types.StringType.get()).commit();
+
+    call("PUT", "e", "{'where': ['note is not null', 'added IS NULL']}");
+    awaitState("e", "erased");
+
+    assertThat(engine.numbers()).containsExactly(1);
   }
 
   @Test
