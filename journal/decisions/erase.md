@@ -1,50 +1,43 @@
 # Erasing rows from a table, its history and the store
 
-**This is a design. Nothing here is built or measured.** What exists is an engine's [delete beside streams](deletes-beside-streams.md), which leaves the rows in earlier versions for five days, or for as long as a tag.
-A command that says "the last byte is gone" must be right under every fault, and a part of it would be worse than none.
+## The problem
 
-## What it must do
+An engine's [delete beside streams](deletes-beside-streams.md) leaves the rows in earlier versions for five days, or for as long as a tag, and nothing says when they are gone.
+A command that says "the last byte has left" must be right under every fault.
 
-`firth erase TABLE --where CONDITION` removes the matching rows that were acknowledged before it began. It wins against flushes and compaction, survives any node's death, shows progress, and ends when no object on the store has those rows.
-Write IDs stay used. A query that is under way keeps its grace period.
-
-## Where a row's bytes can be
-
-| Place | Leaves when |
+| Where a row's bytes can be | How they leave |
 |---|---|
-| Live data files: flushed, merged, imported, an engine's | Erase rewrites them |
-| Files that only earlier versions, tags or branches reach | Those versions go, and then a grace period |
-| Bounds in manifests, manifest lists and the index of large manifests; partition values | The manifests are no longer reached. A bound of a rewritten file must come from the rows that stay. |
-| An engine's equality delete files and statistics files | Rewritten or dropped like data files |
-| Log segments, also of dead nodes, and the tails in buckets' records | The log is trimmed past them. A segment is shared with other tables, so a stuck table can keep it. |
-| Letters between nodes | After a minute |
-| Uploads that were never committed: lost rescues and compactions | The search for orphans, whose second pass is 25 hours later |
-| An open import's files, and workers' own files after it has closed | The import's collector |
-| Files of engines' commits that failed | Never, today |
-| Old versions in a versioned bucket, and backups | Outside Firth. The command must say so. |
+| Live data files, also rows that a position delete hides | Copied without them |
+| Files of earlier versions, tags and branches | All history before the clean version expires, and the collector does the rest |
+| Bounds and partition values in entries marked `DELETED`, which a live manifest can keep for good | Those manifests are copied before the expiry |
+| Log segments, tails and letters | The erasure lists them, and waits until those are gone |
+| Lost flushes and compactions, imports' staged files, engines' failed commits | A listing of the table's folder. What no version reaches is read, and discarded if it has the rows. |
+| Imports' bad rows and notes of failures | All lose their text, as no condition can be tested on a row that did not parse |
+| Rescued rows | They are ordinary rows with their key |
+| Equality deletes | Named as an obstacle |
 
-Write IDs and digests are hashes, and stay. An ID such as `robot-17:42` is in the log as text, and goes with it.
+## Choices
 
-## The design
+| Question | Chosen | Not built |
+|---|---|---|
+| Which rows were acknowledged before the command? | Wait until the listed segments are deleted, which proves them committed, and take that version's offsets. No clock decides. The price is that another table's stuck segment delays it. | The first design waited for `firth.complete-through-ms`. An idle table never raises that. |
+| How does it beat compaction? | It does not stop it. Small files are committed apart and soon, a lost batch is found again in the merged file, and a row is merged only a few times. It ends when a whole pass finds nothing. | Holding compaction for the hours that a large table takes would slow its writes. |
+| Who reads and writes? | Iceberg's reader finds positions in any file, from ranges fetched beforehand. Firth's files are then copied by a merge of one input, so they stay sorted and can be compacted. Others go through Iceberg's writer. | Copying untouched row groups as bytes would be several times cheaper, but needs footers and metrics rebuilt. |
+| Which nodes copy? | The table's tender | Handing batches out, as compaction does. A merge does about 175 MB/s of events for each core, so a terabyte takes about 1.6 core-hours by arithmetic. The hottest tables need this. |
+| History | Expire it all, ten minutes after the rewrite so that running streams pass it | Rewriting old versions copies five days of compactions' inputs, and changes what an ID means |
+| An engine's uncommitted data file | Named, and deleted only with force | Deleting it by age could break a long job's commit |
 
-**State.** A record `tables/<uuid>/erasures/<id>`, swapped, holds the condition as Iceberg's JSON expression by field ID, the phase, counts and a cursor. The head lists open IDs, so the table's tender finds them and any later tender goes on.
-The condition may itself be personal data, so the closed record keeps only its hash. `PUT /api/tables/{table}/erasures/{id}` opens one and can be repeated, `GET` gives progress, and the command polls.
+The counts are in the head, and change with the commit that they count. A rollback raises a counter there, which sends the erasure back to rewriting.
 
-1. **Cut.** Wait for a version whose `firth.complete-through-ms` is past the opening, and record its sequence number and offsets. Streamed rows at or above those offsets stay: a robot that goes on writing cannot keep an erasure open.
-   Open imports are named as in the way.
-2. **Rewrite.** Go through the manifests whose files the condition may match, in order of sequence. Hand batches to nodes as compaction does, and commit each as an `overwrite`. That is a change of manifests, so flushes never conflict with it.
-   The head's hold keeps compaction off, but safety does not rest on it: the phase ends only when one pass over one version finds no matching row, and a compaction that began earlier fails as its inputs are gone.
-   - Firth's own files are sorted by key, so for a condition on the key only one or two row groups of 64 are decoded. The rest are copied as bytes.
-   - Other files need Iceberg's generic reader and writer, which are too heavy for a node's heap beside writes unless a row group's size is checked first. Delete files must be applied while a file is copied.
-3. **History.** Every version before the last rewrite may reach the rows. Expire them all behind a new root, in one change, whatever their age. Tags and branches among them are named, and the erasure waits; an option drops them.
-   Rewriting each old version instead would keep time travel, but costs a copy of every compaction's inputs for five days, and changes what a snapshot's ID means. An incremental reader from before the erasure gets an error, and not a short read.
-4. **Wait.** The collector deletes the released files after the grace period, as ever. Do not shorten it.
-5. **Prove.** List the table's folder. Every object named before the end of step 3 must be reached by a retained version or be gone. Discard what is left, which covers orphans and engines' failed commits, and wait again.
-   Then read every node's record: each log that existed at the cut must have been trimmed past its position then. Only then is the state `erased`, with the time.
+## What went wrong
 
-A put that a dead node sent can land later than any listing. The search for orphans has the same limit, and the answer should state it.
+- Two of ten stories never ended. Our reading was that metadata written just after the expiry had a deadline 256 commits ahead, so the collector spared it while the erasure waited. The erasure now moves the counter past such deadlines, and both end.
+- The search of the store met the 16 KiB of zeros that a node puts under a data file's name to test the store. It would have been named as an obstacle, and is now passed over.
+- Iceberg's reader takes in a whole file of up to 1 MiB, and reads past its end. The input of fetched ranges refused both.
 
-## How to test it
+## Tests
 
-Rows carry a marker that does not compress. In the simulation, and on real nodes under kills and pauses, search every object for it once the state is `erased`, decoding Parquet and Avro. Check that every other row is there once, that a repeat of an erased write
-is a duplicate, and that a version loaded before step 3 reads for its whole grace period. Leave out each step in turn, to show that the search can fail.
+`ErasureTest` and `ErasureStoriesTest` decode every object on the store, and first require that the search finds the rows. The stories crash or pause the tender in each state, beside streams and compaction, with all the simulation's checks on for the other rows.
+`tests/test_erase.py` does the search on three real nodes, after one is killed and another paused. Its kill comes after the rewrite, so only the stories cover a death during it.
+
+No table of more than a few megabytes has been erased from, and Spark has not read one afterwards.
