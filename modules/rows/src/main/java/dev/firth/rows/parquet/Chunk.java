@@ -15,9 +15,7 @@ final class Chunk {
   /** After a page of long values has not shrunk, so many bytes go by before the next sample. */
   private static final int UNSAMPLED_BYTES = 3 << 20;
 
-  /**
-   * A column with this many pages in a file is likely to repay a trial of the faster compressor.
-   */
+  /** A chunk with this many pages is likely to repay a trial of the faster compressor. */
   private static final int FIRST_TRIAL = 5;
 
   private static final int PAGES_PER_TRIAL = 64;
@@ -61,7 +59,7 @@ final class Chunk {
   /** Whether the last page of long values shrank, which makes a sample of the next needless. */
   private boolean shrinking;
 
-  private int pagesUntilTrial = FIRST_TRIAL;
+  private int pagesUntilTrial = Integer.MAX_VALUE;
   private boolean nearby;
   private boolean sortKey;
   private boolean uncompressed;
@@ -79,14 +77,12 @@ final class Chunk {
     this.plain = leaf.physical() == Physical.BOOLEAN || leaf.isUuid();
   }
 
-  /** The column's chunk in the next row group, which knows how its values compress. */
+  /** The column's chunk in the next row group, which knows whether its long values shrink. */
   Chunk next() {
     Chunk next = new Chunk(leaf, workspace, boundsPages);
     next.bytesUntilSample = bytesUntilSample;
     next.shrinking = shrinking;
     next.sortKey = sortKey;
-    next.nearby = nearby;
-    next.pagesUntilTrial = pagesUntilTrial;
     boolean didNotPay = dictionary != null && dictionary.size() == 0;
     next.groupsUntilDictionary =
         didNotPay ? GROUPS_PER_DICTIONARY_TRIAL : Math.max(0, groupsUntilDictionary - 1);
@@ -107,6 +103,11 @@ final class Chunk {
   void leaveUncompressed() {
     plain = true;
     uncompressed = true;
+  }
+
+  /** Lets a long chunk be a little larger, if that makes compressing it faster. */
+  void hurry() {
+    pagesUntilTrial = FIRST_TRIAL;
   }
 
   /** Takes what the column has gathered, which must end with a whole row. */

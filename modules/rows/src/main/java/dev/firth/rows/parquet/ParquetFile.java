@@ -55,7 +55,11 @@ public final class ParquetFile implements AutoCloseable {
 
   /** A file for rows that were never in a log, and whose buffers are used again at once. */
   public static ParquetFile copying(Field row) {
-    return new ParquetFile(row, -1, -1, STRIDE_ROWS, Integer.MAX_VALUE, Long.MAX_VALUE);
+    ParquetFile file = new ParquetFile(row, -1, -1, STRIDE_ROWS, Integer.MAX_VALUE, Long.MAX_VALUE);
+    for (Chunk chunk : file.chunks) {
+      chunk.hurry();
+    }
+    return file;
   }
 
   private ParquetFile(
