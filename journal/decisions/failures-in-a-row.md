@@ -65,6 +65,32 @@ A watcher times a silence from when it learns of the last heartbeat, and it firs
 On a calm cluster of eight, the median of the longest wait went from 3.0 to 2.9 s for a pause, and is 1.2 s for a kill (100 seeds).
 We left the 1.5 s of silence alone. Anything less shortens the stall that a healthy node survives, and we had no quiet machine on which to measure that.
 
+## Rare seeds that later draws found
+
+| Seeds over 10 s | Cause | Fix |
+|---|---|---|
+| Nine heirs: 5 of 400 | A second heir needed the new owner's word for the bucket, and that owner was offering to another committer | A tail records a time before its handover, which any heir can repeat. Then none of 250, up to 8.8 s. |
+| A quarter of requests unanswered: 2 of 1,000 | One late heartbeat sent one flush to a successor, and the rest stayed with the committer | Flushes stay with a committer that answers probes |
+| 70% refused: 1 of 1,000 | The committer's heartbeats did not land. They are too few to tell by themselves that the store is lossy. | They go by the node's other requests |
+
+## Real processes
+
+One run each, on six cores of a busy machine, before the first and last of those fixes. The workloads with faults ran two at a time.
+
+| Workload | Longest wait | Longest invisible | Promises |
+|---|---|---|---|
+| `gateways/pause`, before this work | 5.96 s | 4.3 s | Held |
+| `gateways/pause` | 4.59 s | 4.8 s | Held |
+| `one-node` | 7.1 s | 6.4 s | Held |
+| `second-failure` | 10.0 s | 6.3 s | Held |
+| `store`, with its outages | 13.3 s | 13.1 s | Held |
+| `many-nodes` | **43.5 s** | **25.8 s** | **Both limits missed** |
+| `cuts` | | | Did not start, as no node could be reached through its relay |
+
+In `pause`, senders' backlogs reached the coordinators 0.75 s after the new owners were ready. They are now let in during the takeover.
+The misses that we looked at in `many-nodes` followed the killing of all six nodes. Six cold processes then shared the cores with another cluster, and took 8 to 12 s for each takeover.
+Some rescues were repeated, as a bundle's outcome took over 3.5 s to read. We have not shown that the CPU alone explains it.
+
 ## What still fails
 
 | Test | Why |
