@@ -144,6 +144,7 @@ public final class Metrics {
                     one.count()));
     out.counter("refused_writes", "Refusals that this node gave to clients' writes.", refusals);
     Map<Labels, Long> rescued = new HashMap<>();
+    rescued.put(Labels.of("table", WriteStats.NO_TABLE), 0L);
     intake
         .stats()
         .rescuedRows()
