@@ -9,6 +9,7 @@ from firth._client import Client
 from firth._errors import FirthError
 from firth._imports import Attempt, BadRow, BulkImport, ImportStatus
 from firth._receipt import Part, Receipt
+from firth._spool.writer import RefusedWrite, SpooledWriter
 from firth._writer import Writer
 
 __all__ = [
@@ -20,5 +21,7 @@ __all__ = [
     "ImportStatus",
     "Part",
     "Receipt",
+    "RefusedWrite",
+    "SpooledWriter",
     "Writer",
 ]

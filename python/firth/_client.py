@@ -12,6 +12,7 @@ from firth._errors import FirthError
 from firth._ids import DEFAULT_NAME
 from firth._imports import BulkImport, new_files
 from firth._schemas import to_iceberg
+from firth._spool.writer import SpooledWriter
 from firth._table import Table
 from firth._writer import Writer
 
@@ -43,7 +44,7 @@ class Client:
             Path(tls_ca) if tls_ca else None,
             give_up_after_s,
         )
-        self._writers: list[Writer] = []
+        self._writers: list[Writer | SpooledWriter] = []
 
     def create_table(
         self,
@@ -83,6 +84,22 @@ class Client:
         Its write IDs start with `name`. A token that is bound to a key needs that key there.
         """
         writer = Writer(Table(self._cluster, table), name, max_in_flight_bytes)
+        self._writers.append(writer)
+        return writer
+
+    def spooled_writer(
+        self,
+        table: str,
+        folder: str | os.PathLike[str],
+        *,
+        name: str = DEFAULT_NAME,
+        max_bytes: int = 1 << 30,
+    ) -> SpooledWriter:
+        """A writer that keeps its writes under `folder` until the table has them.
+
+        It needs no network to open, and is closed with the client. `name` is as for `writer`.
+        """
+        writer = SpooledWriter(self._cluster, table, name, Path(folder), max_bytes)
         self._writers.append(writer)
         return writer
 

@@ -98,11 +98,26 @@ class Cluster:
     def get_once(self, path: str) -> Any:
         return self._exchange("GET", path, None, SILENT_S, Counter())
 
+    def post_once(self, path: str, lines: bytes, write_id: str) -> Any:
+        """Sends a write of JSON lines."""
+        headers = {"content-type": "application/x-ndjson", "idempotency-key": write_id.encode()}
+        return self._exchange("POST", path, lines, self.give_up_after_s, Counter(), headers)
+
     def _exchange(
-        self, method: str, path: str, body: object, timeout_s: float, silences: Counter[str]
+        self,
+        method: str,
+        path: str,
+        body: object,
+        timeout_s: float,
+        silences: Counter[str],
+        more_headers: Mapping[str, Any] | None = None,
     ) -> Any:
-        headers = {"content-type": "application/json", **self.authorization()}
-        text = None if body is None else json.dumps(body)
+        headers = {
+            "content-type": "application/json",
+            **self.authorization(),
+            **(more_headers or {}),
+        }
+        text = body if body is None or isinstance(body, bytes) else json.dumps(body)
         dial = self._find(None)
         with contextlib.closing(dial.connection), self._reaching(dial):
             headers |= self.nodes.proof(dial.url)

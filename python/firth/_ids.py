@@ -3,9 +3,18 @@ import secrets
 from collections import Counter
 from collections.abc import Sequence
 
+from firth._errors import FirthError
 from firth._receipt import Part
 
 DEFAULT_NAME = "python"
+MOST_BUCKETS = 1024
+_ID_BYTES = 256
+
+
+def require_valid(write_id: str) -> None:
+    if not 0 < len(write_id.encode()) <= _ID_BYTES:
+        code = "too_large" if write_id else "invalid"
+        raise FirthError(code, f"A write ID takes 1 to {_ID_BYTES} bytes")
 
 
 class WriteIds:
@@ -26,6 +35,16 @@ class WriteIds:
     def next(self) -> str:
         home = self._home
         return f"{self._run}{'' if home is None else f'@{home}'}:{next(self._numbers)}"
+
+    @property
+    def unused(self) -> str:
+        """An ID of this writer that no write gets."""
+        return f"{self._run}:0"
+
+    def fit(self, buckets: int) -> None:
+        """For a writer that was opened before its table's buckets were known."""
+        if self._home is not None:
+            self._home %= buckets
 
     def acknowledged(self, parts: Sequence[Part]) -> None:
         """Counts a write's rows for the bucket whose owner should get such writes."""

@@ -19,6 +19,23 @@ class Pending:
     told: bool = False
 
 
+@dataclass(slots=True)
+class Failures:
+    """Those between two flushes. Every flush that was waiting for them reports them."""
+
+    count: int = 0
+    first: FirthError | None = None
+
+    def add(self, failure: FirthError) -> None:
+        self.count += 1
+        self.first = self.first or failure
+
+    def raise_if_any(self) -> None:
+        if first := self.first:
+            lead = "A write failed" if self.count == 1 else f"{self.count} writes failed. The first"
+            raise FirthError(first.code, f"{lead}: {first}", first.retry) from first
+
+
 class Outcomes:
     """Completes futures in order, and so runs their callbacks, on a thread of its own.
 

@@ -84,6 +84,9 @@ class Pipeline:
         self._stopped = True
         self._events.put(None)
 
+    def has_given_up(self) -> bool:
+        return self._gap is not None
+
     def is_running(self) -> bool:
         return self._thread.is_alive()
 

@@ -1,6 +1,8 @@
 from collections import Counter
 from typing import Any
 
+import pyarrow as pa
+
 from firth._cluster import Cluster, segment
 from firth._errors import FirthError
 from firth._rows import DictConverter
@@ -27,6 +29,23 @@ class Table:
     def reload_once(self) -> None:
         """As `reload`, but with one short try."""
         self._take(self._look_up(self.path))
+
+    def convert(self, dicts: list[Any]) -> tuple[pa.Table, DictConverter]:
+        """Before it refuses the dicts, it asks whether the columns have changed."""
+        converter = self.converter
+        try:
+            return converter.convert(dicts), converter
+        except FirthError:
+            self.reload()
+        converter = self.converter
+        return converter.convert(dicts), converter
+
+    def require_writable(self, unused_id: str) -> None:
+        """Sends a write of no rows, which fails only if the link, the token or the table does."""
+        self.cluster.post_once(self._writes_path(), b"", unused_id)
+
+    def _writes_path(self) -> str:
+        return f"{self.path}/writes?tableUuid={self.uuid}"
 
     def earlier(self) -> list[DictConverter]:
         """For each earlier schema that stored some values otherwise, latest first."""

@@ -6,9 +6,29 @@ from typing import Any
 import pyarrow as pa
 
 from firth._errors import FirthError, unavailable
-from firth._messages import Form
+from firth._messages import Form, serialized
 from firth._receipt import Receipt
 from firth._rows import DictConverter, KeptDicts
+from firth._table import Table
+
+_WRITE_BYTES = 32 << 20
+# Dictionaries, and the names in dicts, come on top of the rows.
+_WITH_EXTRAS_BYTES = 2 * _WRITE_BYTES
+
+
+def require_small(size: int, limit: int = _WITH_EXTRAS_BYTES) -> None:
+    if size > limit:
+        message = f"A write may hold {_WRITE_BYTES} bytes. Split it, or use an import"
+        raise FirthError("too_large", message)
+
+
+def copied_batch(table: pa.Table) -> pa.Buffer:
+    """Arrow data may share its memory with a frame or an array that the caller goes on changing."""
+    batches = table.combine_chunks().to_batches()
+    require_small(sum(map(pa.ipc.get_record_batch_size, batches)), _WRITE_BYTES)
+    copy = serialized(batches[0])
+    require_small(copy.size)
+    return copy
 
 
 @dataclass(slots=True, eq=False)
@@ -21,9 +41,11 @@ class Write:
     # That of its schema, or 0. A restored table gives its revisions out again.
     checksum: int
     dicts: KeptDicts | None
-    # How often the caller had heard that writes were given up, when it made this one.
-    gaps_known: int
     end: Callable[[Receipt | FirthError], None]
+    # What it holds in memory, with its dictionaries and its dicts.
+    memory: int
+    # How often the caller had heard that writes were given up, when it made this one.
+    gaps_known: int = 0
     compare_only: bool = False
     submitted_at: float = field(default_factory=time.monotonic)
     # Whether a try has gone unanswered.
@@ -33,6 +55,25 @@ class Write:
     # Whether it has been compared in its other roundings, and the acknowledgement if one matched.
     compared: bool = False
     duplicate: Any = None
+
+    @classmethod
+    def of(
+        cls,
+        write_id: str,
+        rows: pa.Table | list[Any],
+        table: Table,
+        end: Callable[[Receipt | FirthError], None],
+    ) -> "Write":
+        """Copies Arrow data, or checks and converts dicts. There must be a row."""
+        revision, checksum, dicts = 0, 0, None
+        if isinstance(rows, list):
+            converted, converter = table.convert(rows)
+            revision, checksum = converter.revision, converter.checksum
+            rows, dicts = converted, KeptDicts(rows)
+        copy = copied_batch(rows)
+        batch = pa.ipc.open_stream(copy).read_next_batch()
+        size, memory = pa.ipc.get_record_batch_size(batch), copy.size + (dicts.size if dicts else 0)
+        return cls(write_id, batch, size, revision, checksum, dicts, end, memory)
 
     @property
     def form(self) -> Form:

@@ -1,41 +1,28 @@
 import base64
-import functools
 import os
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
-from dataclasses import dataclass
 from typing import Any, Self
 
 import pyarrow as pa
 
-from firth import _exit, _messages
+from firth import _exit
 from firth._errors import FirthError, unavailable
 from firth._frames import as_arrow
-from firth._ids import WriteIds
-from firth._outcomes import Outcomes, Pending
+from firth._ids import WriteIds, require_valid
+from firth._outcomes import Failures, Outcomes, Pending
 from firth._pipeline import Pipeline
 from firth._receipt import Receipt
-from firth._rows import DictConverter, KeptDicts, Rows, listed
+from firth._rows import Rows, listed
 from firth._table import Table
 from firth._write import Write
 
-_WRITE_BYTES = 32 << 20
-_WITH_DICTIONARIES_BYTES = 2 * _WRITE_BYTES
-_ID_BYTES = 256
 _OVERHEAD_BYTES = 2048
 _IDS_PER_REQUEST = 1000
 _POLL_S = 0.2
 _CLOSING_POLL_S = 0.005
-
-
-@dataclass(slots=True)
-class _Failures:
-    """Those between two flushes. Every flush that was waiting for them reports them."""
-
-    count: int = 0
-    first: FirthError | None = None
 
 
 class Writer:
@@ -54,7 +41,7 @@ class Writer:
         self._room = threading.Condition(threading.RLock())
         self._bytes = 0
         self._last: Pending | None = None
-        self._failures = _Failures()
+        self._failures = Failures()
         self._process = os.getpid()
         self._closed = False
         self._outcomes = Outcomes(self._told)
@@ -82,20 +69,15 @@ class Writer:
         return self._send(self.next_id() if id is None else id, rows, compare_only=False)
 
     def _send(self, write_id: str, rows: Rows, compare_only: bool) -> Future[Receipt]:
-        if not 0 < len(write_id.encode()) <= _ID_BYTES:
-            code = "too_large" if write_id else "invalid"
-            raise FirthError(code, f"A write ID takes 1 to {_ID_BYTES} bytes")
-        table, converter, kept = as_arrow(rows, self.schema), None, None
-        if table is None:
-            dicts = listed(rows)
-            table, converter = self._convert(dicts)
-            kept = KeptDicts(dicts)
+        require_valid(write_id)
+        table = as_arrow(rows, self.schema)
+        values = listed(rows) if table is None else table
         result: Future[Receipt] = Future()
         result.set_running_or_notify_cancel()
-        if table.num_rows == 0:
-            result.set_result(Receipt(write_id, ()))
+        if len(values):
+            self._submit(Pending(write_id, result), values, compare_only)
         else:
-            self._submit(write_id, table, converter, kept, result, compare_only)
+            result.set_result(Receipt(write_id, ()))
         return result
 
     def written(self, key: Any, ids: Mapping[str, Rows] | Sequence[str]) -> list[bool]:
@@ -189,13 +171,10 @@ class Writer:
         while not holds():
             self._room.wait(poll_s)
 
-    def _report(self, failures: _Failures) -> None:
-        if first := failures.first:
-            if self._failures is failures:
-                self._failures = _Failures()
-            count = failures.count
-            lead = "A write failed" if count == 1 else f"{count} writes failed. The first"
-            raise FirthError(first.code, f"{lead}: {first}", first.retry) from first
+    def _report(self, failures: Failures) -> None:
+        if failures.first and self._failures is failures:
+            self._failures = Failures()
+        failures.raise_if_any()
 
     def _is_own_thread(self) -> bool:
         return self._outcomes.is_current_thread() or self._pipeline.is_current_thread()
@@ -209,37 +188,15 @@ class Writer:
         if self._is_own_thread():
             raise RuntimeError("A callback cannot wait for the writes of its own thread")
 
-    def _convert(self, dicts: list[Any]) -> tuple[pa.Table, DictConverter]:
-        converter = self._table.converter
-        try:
-            return converter.convert(dicts), converter
-        except FirthError:
-            self._table.reload()
-        converter = self._table.converter
-        return converter.convert(dicts), converter
+    def _submit(self, pending: Pending, rows: pa.Table | list[Any], compare_only: bool) -> None:
+        def end(outcome: Receipt | FirthError) -> None:
+            self._end(pending, size, compare_only, outcome)
 
-    def _submit(
-        self,
-        write_id: str,
-        table: pa.Table,
-        converter: DictConverter | None,
-        dicts: KeptDicts | None,
-        result: Future[Receipt],
-        compare_only: bool,
-    ) -> None:
-        batches = table.combine_chunks().to_batches()
-        row_bytes = sum(map(pa.ipc.get_record_batch_size, batches))
-        # Arrow data may share its memory with a frame or an array that the caller goes on changing.
-        copy = _messages.serialized(batches[0]) if row_bytes <= _WRITE_BYTES else None
-        if copy is None or copy.size > _WITH_DICTIONARIES_BYTES:
-            raise FirthError(
-                "too_large", f"A write may hold {_WRITE_BYTES} bytes. Split it, or use an import"
-            )
-        batch = pa.ipc.open_stream(copy).read_next_batch()
-        size = copy.size + (dicts.size if dicts else 0) + _OVERHEAD_BYTES
-        revision, checksum = (converter.revision, converter.checksum) if converter else (0, 0)
+        write = Write.of(pending.id, rows, self._table, end)
+        write.compare_only = compare_only
+        size = write.memory + _OVERHEAD_BYTES
         with self._room:
-            gaps = self._pipeline.gaps_reported
+            write.gaps_known = self._pipeline.gaps_reported
             while not self._closed and self._bytes and self._bytes + size > self._max_bytes:
                 if self._is_own_thread():
                     raise FirthError("overloaded", "A callback cannot wait for room", retry=True)
@@ -247,13 +204,8 @@ class Writer:
             if self._closed:
                 raise RuntimeError("The writer is closed")
             self._bytes += size
-            pending = Pending(write_id, result)
-            end = functools.partial(self._end, pending, size, compare_only)
-            self._pipeline.submit(
-                Write(
-                    write_id, batch, row_bytes, revision, checksum, dicts, gaps, end, compare_only
-                )
-            )
+            write.submitted_at = time.monotonic()
+            self._pipeline.submit(write)
             if self._closed and not pending.ended:
                 # A signal handler closed the writer just before the write was handed over.
                 raise RuntimeError("The writer is closed")
@@ -267,8 +219,7 @@ class Writer:
             write.ended = True
             if isinstance(outcome, FirthError) and not compare_only:
                 outcome = FirthError(outcome.code, f"Write {write.id}: {outcome}", outcome.retry)
-                self._failures.count += 1
-                self._failures.first = self._failures.first or outcome
+                self._failures.add(outcome)
         self._outcomes.tell(write, outcome)
 
     def _told(self, write: Pending) -> None:

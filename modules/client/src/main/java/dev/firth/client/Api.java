@@ -166,6 +166,13 @@ public final class Api {
     }
   }
 
+  /** Sends a write of JSON lines. */
+  JsonNode write(String path, String id, String lines) {
+    return call("POST", path, new Lines(id, lines), Duration.ofMillis(Timeouts.HANDOFF_MS));
+  }
+
+  private record Lines(String writeId, String text) {}
+
   static JsonNode parse(String json) {
     try {
       return JSON.readTree(json);
@@ -177,14 +184,21 @@ public final class Api {
   private HttpRequest request(
       Node node, String method, String path, @Nullable Object body, Duration timeout) {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(node.url() + path))
-            .timeout(timeout)
-            .header("Content-Type", "application/json")
-            .method(
-                method,
-                body == null
-                    ? BodyPublishers.noBody()
-                    : BodyPublishers.ofString(JSON.valueToTree(body).toString()));
+        HttpRequest.newBuilder(URI.create(node.url() + path)).timeout(timeout);
+    if (body instanceof Lines lines) {
+      request
+          .header("Content-Type", "application/x-ndjson")
+          .header("Idempotency-Key", lines.writeId())
+          .method(method, BodyPublishers.ofString(lines.text()));
+    } else {
+      request
+          .header("Content-Type", "application/json")
+          .method(
+              method,
+              body == null
+                  ? BodyPublishers.noBody()
+                  : BodyPublishers.ofString(JSON.valueToTree(body).toString()));
+    }
     String authorization = Http.authorization(token.get());
     if (authorization != null) {
       request.header("Authorization", authorization);

@@ -3,12 +3,15 @@ package dev.firth.client;
 import dev.firth.client.net.Network;
 import dev.firth.client.net.SocketTransport;
 import dev.firth.client.route.Nodes;
+import dev.firth.client.spool.Spool;
 import dev.firth.client.stream.Session;
 import java.net.http.HttpClient;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -54,20 +57,43 @@ public final class ClientGroup implements AutoCloseable {
 
   FirthClient newClient(String writer, Supplier<@Nullable String> token, Runnable afterClose) {
     Api api = new Api(http, nodes, token, settings.giveUpAfter());
-    Session session =
-        new Session(new SocketTransport(network, token), nodes, settings.giveUpAfter().toMillis());
+    Session session = newSession(token, settings.giveUpAfter());
     FirthClient client =
         new FirthClient(
             api,
             tables,
             new Outbox(session, settings.maxInFlightBytes()),
             writer,
+            (spool, table) -> newSender(spool, table, writer, token),
             closed -> {
               clients.remove(closed);
               afterClose.run();
             });
     clients.add(client);
     return client;
+  }
+
+  private Session newSession(Supplier<@Nullable String> token, Duration giveUpAfter) {
+    return new Session(new SocketTransport(network, token), nodes, giveUpAfter.toMillis());
+  }
+
+  /** A spool has connections of its own, so that no other write queues behind its backlog. */
+  private SpoolSender newSender(
+      Spool spool, String table, String writer, Supplier<@Nullable String> token) {
+    return new SpoolSender(
+        spool,
+        table,
+        settings.giveUpAfter(),
+        patience -> {
+          Api api = new Api(http, nodes, token, patience);
+          KnownTable known = tables.find(table, api);
+          // While the link was down, the table may have been replaced, and so may the nodes.
+          known.reload(api);
+          Session session = newSession(token, patience);
+          session.haltAtFirstGap();
+          return new TableWriter(
+              known, api, new Outbox(session, settings.maxInFlightBytes()), new WriteIds(writer));
+        });
   }
 
   /** How many stream connections the group's clients hold now. */
@@ -78,18 +104,9 @@ public final class ClientGroup implements AutoCloseable {
   /** Closes every client, and throws the first of their failures. */
   @Override
   public void close() {
-    RuntimeException first = null;
-    for (FirthClient client : clients) {
-      try {
-        client.close();
-      } catch (RuntimeException e) {
-        first = first == null ? e : first;
-      }
-    }
-    network.close();
-    if (first != null) {
-      throw first;
-    }
+    Failures.runAll(
+        Stream.concat(
+            clients.stream().map(client -> client::close), Stream.<Runnable>of(network::close)));
   }
 
   private static SSLContext defaultTls() {

@@ -40,7 +40,7 @@ public record ClientSettings(
 
   public static ClientSettings of(List<String> urls) {
     return new ClientSettings(
-        urls, () -> null, null, "java", 64 << 20, Duration.ofMinutes(2), 1, 15_000);
+        urls, () -> null, null, WriteIds.DEFAULT_NAME, 64 << 20, Duration.ofMinutes(2), 1, 15_000);
   }
 
   public ClientSettings withToken(@Nullable String token) {

@@ -1,7 +1,16 @@
 package dev.firth.client;
 
+import dev.firth.client.spool.Spool;
+import dev.firth.wire.TableName;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A client of one cluster. Safe for any thread.
@@ -16,14 +25,26 @@ import java.util.function.Consumer;
  * <p>Failures are {@link dev.firth.wire.FirthException}s.
  */
 public final class FirthClient implements AutoCloseable {
+  private static final long SPOOL_BYTES = 1L << 30;
+
   private final Api api;
   private final TableCache tables;
   private final Outbox outbox;
+  private final String writer;
   private final WriteIds ids;
+  private final BiFunction<Spool, String, SpoolSender> senders;
+  private final Set<SpooledWriter> spooled = ConcurrentHashMap.newKeySet();
   private final Consumer<FirthClient> afterClose;
 
   FirthClient(
-      Api api, TableCache tables, Outbox outbox, String writer, Consumer<FirthClient> afterClose) {
+      Api api,
+      TableCache tables,
+      Outbox outbox,
+      String writer,
+      BiFunction<Spool, String, SpoolSender> senders,
+      Consumer<FirthClient> afterClose) {
+    this.writer = writer;
+    this.senders = senders;
     this.api = api;
     this.tables = tables;
     this.outbox = outbox;
@@ -47,6 +68,28 @@ public final class FirthClient implements AutoCloseable {
    */
   public TableWriter table(String name) {
     return new TableWriter(tables.find(name, api), api, outbox, ids);
+  }
+
+  /**
+   * A writer that keeps up to 1 GiB of writes under the folder, until the table has them. It needs
+   * no network to open, and is closed with the client.
+   */
+  public SpooledWriter spooledWriter(String table, Path folder) {
+    return spooledWriter(table, folder, SPOOL_BYTES);
+  }
+
+  public SpooledWriter spooledWriter(String table, Path folder, long maxBytes) {
+    Spool spool;
+    try {
+      spool = Spool.open(folder.resolve(Api.segment(TableName.parse(table).toString())), maxBytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    SpoolSender sender = senders.apply(spool, table);
+    SpooledWriter opened = new SpooledWriter(spool, sender, new WriteIds(writer), spooled::remove);
+    spooled.add(opened);
+    sender.start();
+    return opened;
   }
 
   public Catalog catalog() {
@@ -87,6 +130,7 @@ public final class FirthClient implements AutoCloseable {
    */
   @Override
   public void close() {
-    outbox.close(() -> afterClose.accept(this));
+    Runnable own = () -> outbox.close(() -> afterClose.accept(this));
+    Failures.runAll(Stream.concat(spooled.stream().map(each -> each::close), Stream.of(own)));
   }
 }

@@ -155,6 +155,10 @@ final class KnownTable {
     return pathOf(layout.table().name());
   }
 
+  String writesPath() {
+    return path() + "/writes?tableUuid=" + layout.table().uuid();
+  }
+
   boolean isGone() {
     return gone;
   }

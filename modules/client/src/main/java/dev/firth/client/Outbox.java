@@ -25,12 +25,6 @@ final class Outbox {
   private boolean disconnected;
   private Failures failures = new Failures();
 
-  /** Those between two flushes. Every flush that was waiting for them reports them. */
-  private static final class Failures {
-    long count;
-    @Nullable FirthException first;
-  }
-
   Outbox(Session session, long maxBytes) {
     this.session = session;
     this.maxBytes = maxBytes;
@@ -97,8 +91,8 @@ final class Outbox {
     if (!waiting.remove(write)) {
       bytes -= write.bytes();
     }
-    if (failure != null && failures.count++ == 0) {
-      failures.first = failure;
+    if (failure != null) {
+      failures.add(failure);
     }
     notifyAll();
   }
@@ -136,7 +130,13 @@ final class Outbox {
     session.reconnect();
   }
 
-  private synchronized boolean disconnect() {
+  /** See {@link Session#haltAtFirstGap}. */
+  boolean hasHalted() {
+    return session.hasHalted();
+  }
+
+  /** Gives up the writes that are left. False if that has been done before. */
+  synchronized boolean disconnect() {
     if (disconnected) {
       return false;
     }
@@ -152,14 +152,9 @@ final class Outbox {
   }
 
   private synchronized void report(Failures since) {
-    FirthException first = since.first;
-    long count = since.count;
-    if (first != null && failures == since) {
+    if (!since.isEmpty() && failures == since) {
       failures = new Failures();
     }
-    if (first != null) {
-      String lead = count == 1 ? "A write failed: " : count + " writes failed. The first: ";
-      throw new FirthException(first.code(), lead + first.getMessage(), first);
-    }
+    since.throwIfAny();
   }
 }

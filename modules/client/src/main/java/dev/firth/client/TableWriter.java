@@ -42,7 +42,7 @@ public final class TableWriter {
 
   private final KnownTable table;
   private final Api api;
-  private final Outbox outbox;
+  final Outbox outbox;
   private final WriteIds ids;
 
   TableWriter(KnownTable table, Api api, Outbox outbox, WriteIds ids) {
@@ -169,6 +169,11 @@ public final class TableWriter {
     }
     // A write is committed whole. A duplicate has no offset only if it is long committed.
     return write.parts().stream().allMatch(part -> part.offset() < committed[part.bucket()]);
+  }
+
+  /** Sends a write of no rows, which fails only if the link, the token or the table does. */
+  void requireWritable() {
+    api.write(table.writesPath(), ids.unused(), "");
   }
 
   private void requireOwn(Rows rows) {

@@ -1,6 +1,7 @@
 package dev.firth.client;
 
 import dev.firth.wire.Home;
+import dev.firth.wire.Limits;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HashMap;
@@ -11,13 +12,16 @@ import java.util.Map;
  * Safe for any thread.
  */
 final class WriteIds {
+  static final String DEFAULT_NAME = "java";
+
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final int NONCE_BYTES = 12;
 
   /** Stands for the home that the writer's name has by itself. */
   private static final int BY_NAME = Integer.MIN_VALUE;
 
-  private record Key(KnownTable table, int bucket) {}
+  /** The table is a {@link KnownTable}, or the spooled writer of one that may not be known. */
+  private record Key(Object table, int bucket) {}
 
   private static final class Sequence {
     final String prefix;
@@ -36,7 +40,7 @@ final class WriteIds {
   }
 
   /** An ID for rows that are not known yet. It is at home with them if the name is their key. */
-  String next(KnownTable table) {
+  String next(Object table) {
     return next(table, BY_NAME, 1);
   }
 
@@ -44,11 +48,23 @@ final class WriteIds {
    * An ID that is at home in the bucket of its rows. For {@link Rows#ANY_BUCKETS}, each client has
    * a random one of the table's, so that different nodes coordinate their writes.
    */
-  synchronized String next(KnownTable table, int bucket, int buckets) {
+  synchronized String next(Object table, int bucket, int buckets) {
     Sequence sequence =
         sequences.computeIfAbsent(
             new Key(table, bucket), unused -> new Sequence(newPrefix(bucket, buckets)));
     return sequence.prefix + ++sequence.last;
+  }
+
+  /** A name that the user chose is often the rows' key. The default one would crowd one bucket. */
+  String nextForUnknownBuckets(Object table) {
+    return writer.equals(DEFAULT_NAME)
+        ? next(table, Rows.ANY_BUCKETS, Limits.BUCKETS)
+        : next(table);
+  }
+
+  /** An ID of this writer that no write gets. */
+  String unused() {
+    return newPrefix(BY_NAME, 1) + 0;
   }
 
   private String newPrefix(int bucket, int buckets) {

@@ -33,7 +33,7 @@ final class Containers {
     };
   }
 
-  private static Collection<?> asCollection(Object value) {
+  static Collection<?> asCollection(Object value) {
     if (value instanceof Collection<?> items) {
       return items;
     } else if (!value.getClass().isArray()) {

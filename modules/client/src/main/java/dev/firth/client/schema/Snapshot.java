@@ -9,13 +9,11 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Copies rows, so that they can be encoded again whatever their caller has done to them since. */
 public final class Snapshot {
-  /** A record's components, as they were. */
-  record OfRecord(Class<?> type, List<@Nullable Object> values) {}
-
   private Snapshot() {}
 
   /**
@@ -23,13 +21,13 @@ public final class Snapshot {
    */
   public static Object of(Object value) {
     if (value instanceof Map<?, ?> map) {
-      Map<@Nullable Object, @Nullable Object> copy = new LinkedHashMap<>();
-      map.forEach((key, item) -> copy.put(orNull(key), orNull(item)));
-      return copy;
+      return ofEntries(map, Snapshot::orNull);
     } else if (value instanceof Collection<?> items) {
       return ofItems(items);
-    } else if (value instanceof Record && !(value instanceof OfRecord)) {
-      return new OfRecord(value.getClass(), ofItems(StructEncoder.componentsOf(value)));
+    } else if (value instanceof Record record) {
+      RecordValues copy = RecordValues.of(record);
+      copy.replaceAll((name, item) -> orNull(item));
+      return copy;
     } else if (value instanceof ByteBuffer bytes) {
       return ByteBuffer.allocate(bytes.remaining()).put(bytes.duplicate()).flip();
     } else if (value.getClass().isArray()) {
@@ -46,15 +44,18 @@ public final class Snapshot {
     if (copy instanceof Double number && isTie(number)) {
       return new BigDecimal(number.toString());
     } else if (copy instanceof Map<?, ?> map) {
-      Map<@Nullable Object, @Nullable Object> spelled = new LinkedHashMap<>();
-      map.forEach((key, item) -> spelled.put(asText(key), asText(item)));
-      return spelled;
-    } else if (copy instanceof OfRecord record) {
-      return new OfRecord(record.type(), allAsText(record.values()));
+      return ofEntries(map, Snapshot::asText);
     } else if (copy instanceof double[] numbers) {
       return allAsText(Arrays.stream(numbers).boxed().toList());
     }
     return copy instanceof List<?> items ? allAsText(items) : copy;
+  }
+
+  private static Object ofEntries(Map<?, ?> map, UnaryOperator<@Nullable Object> copyOf) {
+    Map<@Nullable Object, @Nullable Object> copy =
+        map instanceof RecordValues ? new RecordValues() : new LinkedHashMap<>();
+    map.forEach((key, item) -> copy.put(copyOf.apply(key), copyOf.apply(item)));
+    return copy;
   }
 
   private static List<@Nullable Object> allAsText(List<? extends @Nullable Object> items) {

@@ -2,14 +2,10 @@ package dev.firth.client.schema;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.wire.RowWriter;
-import java.lang.reflect.Method;
-import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,26 +13,6 @@ import org.jspecify.annotations.Nullable;
  * component {@code robotId} also fills the column {@code robot_id}.
  */
 public final class StructEncoder implements Encoder {
-  private static final Pattern HUMP = Pattern.compile("(?<=[a-z0-9])(?=[A-Z])");
-
-  private static final ClassValue<List<Component>> COMPONENTS =
-      new ClassValue<>() {
-        @Override
-        protected List<Component> computeValue(Class<?> type) {
-          List<Component> components = new ArrayList<>();
-          for (RecordComponent component : type.getRecordComponents()) {
-            Method accessor = component.getAccessor();
-            accessor.trySetAccessible();
-            String snake = HUMP.matcher(component.getName()).replaceAll("_");
-            components.add(
-                new Component(component.getName(), snake.toLowerCase(Locale.ROOT), accessor));
-          }
-          return components;
-        }
-      };
-
-  private record Component(String name, String snakeName, Method accessor) {}
-
   private record Field(String name, boolean required, Encoder encoder) {}
 
   private final List<Field> fields = new ArrayList<>();
@@ -62,12 +38,14 @@ public final class StructEncoder implements Encoder {
   /** The struct's values, in the order of its fields. */
   public @Nullable Object[] valuesOf(Object struct) {
     @Nullable Object[] values = new Object[fields.size()];
-    if (struct instanceof Map<?, ?> map) {
+    Object given =
+        struct instanceof Record record && !(struct instanceof Map)
+            ? RecordValues.of(record)
+            : struct;
+    if (given instanceof RecordValues components) {
+      components.forEach((name, value) -> put(columnOf(String.valueOf(name)), value, values));
+    } else if (given instanceof Map<?, ?> map) {
       map.forEach((name, value) -> put(String.valueOf(name), value, values));
-    } else if (struct instanceof Snapshot.OfRecord copy) {
-      putComponents(copy.type(), copy.values(), values);
-    } else if (struct instanceof Record) {
-      putComponents(struct.getClass(), componentsOf(struct), values);
     } else {
       throw Misfit.wrongType("a Map or a record", struct);
     }
@@ -97,20 +75,8 @@ public final class StructEncoder implements Encoder {
     }
   }
 
-  static List<@Nullable Object> componentsOf(Object record) {
-    List<@Nullable Object> given = new ArrayList<>();
-    COMPONENTS.get(record.getClass()).forEach(component -> given.add(read(component, record)));
-    return given;
-  }
-
-  private void putComponents(
-      Class<?> type, List<@Nullable Object> given, @Nullable Object[] values) {
-    List<Component> components = COMPONENTS.get(type);
-    for (int i = 0; i < components.size(); i++) {
-      Component component = components.get(i);
-      String name = places.containsKey(component.name) ? component.name : component.snakeName;
-      put(name, given.get(i), values);
-    }
+  private String columnOf(String component) {
+    return places.containsKey(component) ? component : RecordValues.inSnakeCase(component);
   }
 
   private void put(String name, @Nullable Object value, @Nullable Object[] values) {
@@ -121,14 +87,6 @@ public final class StructEncoder implements Encoder {
       throw new Misfit("it is given twice").within(fields.get(place).name());
     } else if (value != null) {
       values[place] = value;
-    }
-  }
-
-  private static @Nullable Object read(Component component, Object record) {
-    try {
-      return component.accessor().invoke(record);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException("Cannot read " + component.accessor(), e);
     }
   }
 }

@@ -1,0 +1,222 @@
+package dev.firth.client;
+
+import dev.firth.client.schema.StoredWrite;
+import dev.firth.client.spool.Entry;
+import dev.firth.client.spool.Spool;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Timeouts;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Empties a spool into its table, in order, on a thread of its own.
+ *
+ * <p>It works in attempts. Each has a new session, which takes nothing more once it has given a
+ * write up. The next attempt starts again from the oldest record.
+ */
+final class SpoolSender {
+  private static final System.Logger LOG = System.getLogger(SpooledWriter.class.getName());
+  private static final int WINDOW_WRITES = 4096;
+  private static final long WINDOW_BYTES = 16 << 20;
+  private static final long LONGEST_PAUSE_MS = 5_000;
+
+  private record Sent(Entry entry, CompletableFuture<?> outcome) {}
+
+  private final Spool spool;
+  private final String table;
+  private final Function<Duration, TableWriter> connect;
+  private final Semaphore work = new Semaphore(0);
+  private final Semaphore hurry = new Semaphore(0);
+  private Duration patience;
+  private long settled;
+  private Failures refusals = new Failures();
+  private volatile @Nullable TableLayout layout;
+  private volatile @Nullable String trouble;
+  private volatile boolean stopped;
+
+  /**
+   * Does nothing until it is started.
+   *
+   * @param connect gives a writer with a new session, which gives up after so long
+   */
+  SpoolSender(
+      Spool spool, String table, Duration patience, Function<Duration, TableWriter> connect) {
+    this.spool = spool;
+    this.table = table;
+    this.patience = patience;
+    this.connect = connect;
+  }
+
+  void start() {
+    Thread thread = new Thread(this::run, "firth-spool");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** Null until the table has been reached. */
+  @Nullable TableLayout layout() {
+    return layout;
+  }
+
+  /** Why the last attempt failed, unless the table has answered since. */
+  @Nullable String trouble() {
+    return trouble;
+  }
+
+  void wake() {
+    work.release();
+  }
+
+  /** Cuts the pause between two attempts short. */
+  void hurry() {
+    hurry.release();
+  }
+
+  void stop() {
+    stopped = true;
+    wake();
+    hurry();
+  }
+
+  synchronized void reportRefusals() {
+    Failures since = refusals;
+    refusals = new Failures();
+    since.throwIfAny();
+  }
+
+  private void run() {
+    int failures = 0;
+    while (!stopped) {
+      settled = 0;
+      try {
+        attempt();
+      } catch (IOException | RuntimeException e) {
+        String reason = e instanceof FirthException ? e.getMessage() : e.toString();
+        if (trouble == null && !stopped) {
+          LOG.log(Level.WARNING, "Writes to " + table + " wait in the spool: " + reason);
+        }
+        trouble = reason;
+        failures = settled > 0 ? 1 : failures + 1;
+        await(hurry, Timeouts.backoffMs(failures, LONGEST_PAUSE_MS, ThreadLocalRandom.current()));
+      }
+    }
+  }
+
+  private static void await(Semaphore bell, long timeoutMs) {
+    Waits.interruptibly(
+        () -> {
+          if (bell.tryAcquire(timeoutMs, TimeUnit.MILLISECONDS)) {
+            bell.drainPermits();
+          }
+        });
+  }
+
+  private void attempt() throws IOException {
+    TableWriter writer = connect.apply(patience);
+    try {
+      writer.requireWritable();
+      trouble = null;
+      spool.rewind();
+      sendAll(writer);
+    } finally {
+      if (writer.outbox.hasHalted() && settled == 0 && patience.toDays() == 0) {
+        // The link may be too slow for the first write.
+        patience = patience.multipliedBy(2);
+      }
+      writer.outbox.disconnect();
+    }
+  }
+
+  private void sendAll(TableWriter writer) throws IOException {
+    Deque<Sent> window = new ArrayDeque<>();
+    long bytes = 0;
+    while (!stopped) {
+      layout = writer.layout();
+      while (!window.isEmpty() && window.element().outcome().isDone()) {
+        bytes -= window.element().entry().data().length;
+        settle(window.remove(), writer);
+      }
+      Entry next = window.size() < WINDOW_WRITES && bytes < WINDOW_BYTES ? spool.read() : null;
+      if (next == null) {
+        await(work, Long.MAX_VALUE);
+      } else {
+        CompletableFuture<?> outcome = send(next, writer);
+        CompletableFuture<?> unused = outcome.whenComplete((result, failure) -> wake());
+        window.add(new Sent(next, outcome));
+        bytes += next.data().length;
+      }
+    }
+  }
+
+  private static CompletableFuture<?> send(Entry entry, TableWriter writer) {
+    if (entry.state() != Entry.State.INTACT) {
+      return CompletableFuture.completedFuture(entry);
+    }
+    StoredWrite write = StoredWrite.decode(entry.data());
+    try {
+      return writer.write(write.id(), write.rows());
+    } catch (FirthException e) {
+      // A failed look at the table ends the attempt, before a later write can pass.
+      if (!e.code().isMisfit()) {
+        throw e;
+      }
+      writer.requireWritable();
+      return CompletableFuture.failedFuture(
+          new FirthException(e.code(), "Write " + write.id() + ": " + e.getMessage()));
+    }
+  }
+
+  private void settle(Sent sent, TableWriter writer) throws IOException {
+    Entry entry = sent.entry();
+    try {
+      Waits.result(sent.outcome());
+    } catch (FirthException refusal) {
+      if (!mayBeOwnFault(refusal.code()) || writer.outbox.hasHalted()) {
+        throw refusal;
+      }
+      writer.requireWritable();
+      setAside(entry, refusal);
+    }
+    if (entry.state() != Entry.State.INTACT) {
+      skip(entry);
+    }
+    spool.remove(entry);
+    settled++;
+  }
+
+  private boolean mayBeOwnFault(ErrorCode code) {
+    // A later write's conflict may only tell of a restore. Sent again, it is a duplicate.
+    return code.isMisfit()
+        || code == ErrorCode.ID_REUSED
+        || code == ErrorCode.FORBIDDEN
+        || (code == ErrorCode.CONFLICT && settled == 0);
+  }
+
+  private void setAside(Entry entry, FirthException refusal) throws IOException {
+    spool.keepAsRefused(entry, refusal.code().text() + ": " + refusal.getMessage());
+    String message = "Set aside in " + spool.refusals().folder() + ". " + refusal.getMessage();
+    LOG.log(Level.ERROR, message);
+    synchronized (this) {
+      refusals.add(new FirthException(refusal.code(), message));
+    }
+  }
+
+  private void skip(Entry entry) throws IOException {
+    String where = entry.data().length + " bytes at " + entry.name() + " in the spool of " + table;
+    if (entry.state() == Entry.State.UNFINISHED) {
+      LOG.log(Level.WARNING, "Dropped an unfinished write: " + where);
+    } else {
+      setAside(entry, new FirthException(ErrorCode.INVALID, "The disk has damaged " + where));
+    }
+  }
+}

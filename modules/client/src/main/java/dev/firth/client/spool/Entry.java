@@ -1,0 +1,42 @@
+package dev.firth.client.spool;
+
+import java.util.Locale;
+
+/** A stretch of a spool's file: one record, or bytes that are none. */
+public final class Entry {
+  public enum State {
+    INTACT,
+    /** The torn end of a file. */
+    UNFINISHED,
+    /** Unreadable, though a later record follows. */
+    DAMAGED
+  }
+
+  final long start;
+  final long end;
+  private final String segment;
+  private final byte[] data;
+  private final State state;
+
+  Entry(String segment, long start, long end, byte[] data, State state) {
+    this.segment = segment;
+    this.start = start;
+    this.end = end;
+    this.data = data;
+    this.state = state;
+  }
+
+  /** Unique in the spool, and sorted as the records were written. */
+  public String name() {
+    return String.format(Locale.ROOT, "%s-%010d", segment, start);
+  }
+
+  /** What was appended or, if it is not intact, all of its bytes. */
+  public byte[] data() {
+    return data;
+  }
+
+  public State state() {
+    return state;
+  }
+}

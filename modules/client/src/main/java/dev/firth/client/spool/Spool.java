@@ -1,0 +1,267 @@
+package dev.firth.client.spool;
+
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bounded queue of records in a folder. Any thread appends, and one reads and removes.
+ *
+ * <p>Removing is not synced. After a power cut some records come back, and are sent as duplicates.
+ */
+public final class Spool implements Closeable {
+  private static final long SEGMENT_BYTES = 4 << 20;
+  private static final int LEAST_SEGMENTS = 16;
+
+  /** A process loses its lock on a file when it closes any handle of it, so it opens only one. */
+  private static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
+
+  private final Path folder;
+  private final Refusals refusals;
+  private final long maxBytes;
+  private final long segmentBytes;
+  private final RandomAccessFile cursor;
+
+  /** An append holds this while the disk works, and the spool's own lock only briefly. */
+  private final Object appending = new Object();
+
+  private final List<Segment> segments = new ArrayList<>();
+  private long lastNumber;
+
+  /** How much of the first segment has been removed. */
+  private long start;
+
+  private int readIndex;
+  private long readOffset;
+  private long appendedBytes;
+  private long removedBytes;
+  private long refusedBytes;
+  private boolean closed;
+
+  private Spool(Path folder, long maxBytes) throws IOException {
+    this.folder = folder;
+    this.maxBytes = maxBytes;
+    refusals = new Refusals(folder.resolve("refused"));
+    segmentBytes = Math.min(SEGMENT_BYTES, maxBytes / LEAST_SEGMENTS);
+    cursor = new RandomAccessFile(folder.resolve("cursor").toFile(), "rw");
+    try {
+      if (cursor.getChannel().tryLock() == null) {
+        throw taken(folder);
+      }
+      recover();
+    } catch (IOException | RuntimeException e) {
+      cursor.close();
+      throw e;
+    }
+  }
+
+  public static Spool open(Path folder, long maxBytes) throws IOException {
+    Folders.create(folder.toAbsolutePath());
+    Path real = folder.toRealPath();
+    if (!OPEN.add(real)) {
+      throw taken(real);
+    }
+    try {
+      return new Spool(real, maxBytes);
+    } catch (IOException | RuntimeException e) {
+      OPEN.remove(real);
+      throw e;
+    }
+  }
+
+  private static FirthException taken(Path folder) {
+    return new FirthException(ErrorCode.CONFLICT, "Another writer has the spool " + folder);
+  }
+
+  private void recover() throws IOException {
+    for (Path file : Folders.numberedFiles(folder)) {
+      if (!file.toString().endsWith(Segment.SUFFIX)) {
+        throw new FirthException(
+            ErrorCode.INVALID, "The Java client cannot read " + file + ". Give it its own folder");
+      }
+      segments.add(new Segment(file));
+    }
+    lastNumber = Math.max(Folders.lastNumber(folder), Folders.lastNumber(refusals.folder()));
+    start = segments.isEmpty() ? 0 : savedPlaceIn(segments.get(0));
+    appendedBytes = segments.stream().mapToLong(segment -> segment.size).sum() - start;
+    refusedBytes = refusals.size();
+    rewind();
+    deleteFinished();
+  }
+
+  private long savedPlaceIn(Segment first) throws IOException {
+    byte[] saved = first.cursorAt(0);
+    if (cursor.length() >= saved.length) {
+      cursor.readFully(saved);
+    }
+    long offset = ByteBuffer.wrap(saved).getLong();
+    return Arrays.equals(saved, first.cursorAt(offset)) ? Math.min(offset, first.size) : 0;
+  }
+
+  public Refusals refusals() {
+    return refusals;
+  }
+
+  public synchronized long pendingBytes() {
+    return appendedBytes - removedBytes;
+  }
+
+  /** Returns once the record is on the disk. */
+  public void append(byte[] data) throws IOException {
+    synchronized (appending) {
+      requireRoom((long) Segment.HEADER_BYTES + data.length);
+      appendWithoutBound(data);
+    }
+  }
+
+  /** Moves the refused writes to the end of the queue. */
+  public void appendRefused() throws IOException {
+    synchronized (appending) {
+      for (Path write : refusals.writes()) {
+        appendWithoutBound(Files.readAllBytes(write));
+        refusals.remove(write);
+      }
+    }
+  }
+
+  private void appendWithoutBound(byte[] data) throws IOException {
+    Segment segment = openSegment();
+    segment.append(data);
+    synchronized (this) {
+      long bytes = (long) Segment.HEADER_BYTES + data.length;
+      segment.size += bytes;
+      appendedBytes += bytes;
+      if (segment.size >= segmentBytes) {
+        segment.seal();
+      }
+    }
+  }
+
+  /** The next entry that has not been read since {@link #rewind}. */
+  public synchronized @Nullable Entry read() throws IOException {
+    requireOpen();
+    for (; readIndex < segments.size(); readIndex++, readOffset = 0) {
+      Segment segment = segments.get(readIndex);
+      if (readOffset < segment.size) {
+        Entry entry = segment.read(readOffset);
+        readOffset = entry.end;
+        return entry;
+      } else if (!segment.isSealed()) {
+        break;
+      }
+    }
+    return null;
+  }
+
+  public synchronized void rewind() {
+    readIndex = 0;
+    readOffset = start;
+  }
+
+  public synchronized void remove(Entry oldest) throws IOException {
+    requireOpen();
+    // An earlier deletion may have failed.
+    deleteFinished();
+    cursor.seek(0);
+    cursor.write(segments.get(0).cursorAt(oldest.end));
+    start = oldest.end;
+    removedBytes += oldest.end - oldest.start;
+    notifyAll();
+    deleteFinished();
+  }
+
+  public synchronized void keepAsRefused(Entry entry, String reason) throws IOException {
+    requireOpen();
+    refusedBytes += refusals.add(entry, reason);
+  }
+
+  /** Whether all the records that are here now were removed in time. */
+  public synchronized boolean awaitRemoved(Duration timeout) throws InterruptedException {
+    long deadline = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
+    long goal = appendedBytes;
+    while (removedBytes < goal && !closed && deadline - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+    }
+    return removedBytes >= goal;
+  }
+
+  @Override
+  public void close() throws IOException {
+    synchronized (appending) {
+      synchronized (this) {
+        if (closed) {
+          return;
+        }
+        closed = true;
+        notifyAll();
+        try (cursor) {
+          for (Segment segment : segments) {
+            segment.seal();
+          }
+          deleteFinished();
+        } finally {
+          OPEN.remove(folder);
+        }
+      }
+    }
+  }
+
+  private void requireOpen() {
+    if (closed) {
+      throw new IllegalStateException("The writer is closed");
+    }
+  }
+
+  private synchronized void requireRoom(long bytes) throws IOException {
+    long most = maxBytes - segmentBytes;
+    if (bytes > most) {
+      throw new FirthException(
+          ErrorCode.TOO_LARGE, "This spool takes writes of at most " + most + " bytes");
+    }
+    long free = maxBytes - start - pendingBytes() - bytes;
+    if (refusedBytes > free && free >= 0) {
+      // Someone may have deleted refused writes.
+      refusedBytes = refusals.size();
+    }
+    if (refusedBytes > free) {
+      throw new FirthException(
+          ErrorCode.OVERLOADED,
+          "The spool %s is full: %d bytes are unsent, and %d were refused. The write was not taken"
+              .formatted(folder, pendingBytes(), refusedBytes));
+    }
+  }
+
+  private synchronized Segment openSegment() throws IOException {
+    requireOpen();
+    if (segments.isEmpty() || segments.get(segments.size() - 1).isSealed()) {
+      segments.add(Segment.create(folder, ++lastNumber));
+    }
+    return segments.get(segments.size() - 1);
+  }
+
+  private void deleteFinished() throws IOException {
+    while (!segments.isEmpty() && segments.get(0).isSealed() && start >= segments.get(0).size) {
+      Files.deleteIfExists(segments.get(0).path);
+      segments.remove(0);
+      start = 0;
+      if (readIndex > 0) {
+        readIndex--;
+      } else {
+        readOffset = 0;
+      }
+    }
+  }
+}

@@ -1,0 +1,1 @@
+"""A writer that keeps its writes on disk until the table has them."""

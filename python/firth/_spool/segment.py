@@ -1,0 +1,87 @@
+"""One file of a spool. Each record is the file's marker, a length, a CRC-32 and the data."""
+
+import os
+import secrets
+import struct
+import zlib
+from dataclasses import dataclass
+from pathlib import Path
+
+from firth._spool.folders import sync_folder
+
+SUFFIX = ".python"
+HEADER = struct.Struct(">8sII")
+
+
+@dataclass(frozen=True, slots=True)
+class Record:
+    """A stretch of a segment. If it is not intact, `data` is all of its bytes."""
+
+    segment: "Segment"
+    start: int
+    end: int
+    data: bytes
+    intact: bool
+
+    @property
+    def name(self) -> str:
+        """Unique in the spool, and sorted as the records were written."""
+        return f"{self.segment.path.stem}-{self.start:010}"
+
+
+class Segment:
+    """Only the run that made a segment appends to it, so nothing is ever written after a tear.
+
+    The marker is random and is in the file's name. So neither a row's bytes, nor the blocks of a
+    deleted file that a power cut exposes, can pass for a record.
+    """
+
+    def __init__(self, path: Path, is_new: bool = False) -> None:
+        self.path = path
+        self._marker = bytes.fromhex(path.stem.partition("-")[2])
+        self._file = path.open("xb", buffering=0) if is_new else None
+        self.size = path.stat().st_size
+
+    @classmethod
+    def create(cls, folder: Path, number: int) -> "Segment":
+        segment = cls(folder / f"{number:012}-{secrets.token_hex(8)}{SUFFIX}", is_new=True)
+        sync_folder(folder)
+        return segment
+
+    @property
+    def is_sealed(self) -> bool:
+        return self._file is None or self._file.closed
+
+    def append(self, data: bytes) -> None:
+        """Returns once the record is on the disk. The caller then adds it to `size`."""
+        assert self._file
+        rest = memoryview(HEADER.pack(self._marker, len(data), zlib.crc32(data)) + data)
+        # An interrupted append may have left bytes, which were never confirmed or read.
+        self._file.seek(self.size)
+        try:
+            while rest:
+                rest = rest[self._file.write(rest) :]
+            os.fsync(self._file.fileno())
+        except OSError:
+            self._file.truncate(self.size)
+            raise
+
+    def seal(self) -> None:
+        if self._file:
+            self._file.close()
+
+    def read(self, start: int) -> Record:
+        """The record that starts here, or else the bytes up to the next marker."""
+        with self.path.open("rb") as file:
+            file.seek(start)
+            marker, length, checksum = HEADER.unpack(file.read(HEADER.size).ljust(HEADER.size))
+            end = start + HEADER.size + length
+            if marker == self._marker and length and end <= self.size:
+                data = file.read(length)
+                if zlib.crc32(data) == checksum:
+                    return Record(self, start, end, data, intact=True)
+            file.seek(start)
+            rest = file.read(self.size - start)
+        following = rest.find(self._marker, 1)
+        end = self.size if following < 0 else start + following
+        return Record(self, start, end, rest[: end - start], intact=False)

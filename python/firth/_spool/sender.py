@@ -1,0 +1,181 @@
+import contextlib
+import copy
+import logging
+import queue
+import threading
+from collections import deque
+from dataclasses import dataclass
+
+from firth._cluster import Cluster
+from firth._errors import FirthError
+from firth._ids import WriteIds
+from firth._outcomes import Failures, Outcomes
+from firth._pipeline import Pipeline
+from firth._receipt import Receipt
+from firth._spool import stored
+from firth._spool.segment import Record
+from firth._spool.spool import Spool
+from firth._table import Table
+from firth._timeouts import backoff_s
+from firth._write import Write
+
+_LOG = logging.getLogger("firth")
+_WINDOW_WRITES = 4096
+_WINDOW_BYTES = 16 << 20
+_LONGEST_PAUSE_S = 5.0
+# The codes that may be a write's own fault. Any other says that the table is out of reach.
+_OWN_FAULTS = ("invalid", "too_large", "id_reused", "forbidden", "conflict")
+
+
+@dataclass(slots=True)
+class _Sent:
+    record: Record
+    id: str = ""
+    outcome: Receipt | FirthError | None = None
+
+
+class _Bell:
+    """Wakes one thread. Unlike an Event, it may be rung from a signal handler."""
+
+    def __init__(self) -> None:
+        self._rings: queue.SimpleQueue[None] = queue.SimpleQueue()
+
+    def ring(self) -> None:
+        if self._rings.empty():
+            self._rings.put(None)
+
+    def wait(self, timeout_s: float | None = None) -> None:
+        with contextlib.suppress(queue.Empty):
+            self._rings.get(timeout=timeout_s)
+
+
+class Sender:
+    """Empties a spool into its table, in order, on a thread of its own.
+
+    It works in attempts. Each has a new pipeline, which takes nothing more once it has given a
+    write up. The next attempt starts again from the oldest record.
+    """
+
+    def __init__(self, spool: Spool, cluster: Cluster, table: str, ids: WriteIds) -> None:
+        self.table: Table | None = None
+        # Why the last attempt failed, unless the table has answered since.
+        self.trouble: str | None = None
+        self._spool = spool
+        self._cluster = copy.copy(cluster)
+        self._name = table
+        self._ids = ids
+        self._refusals = Failures()
+        self._reporting = threading.RLock()
+        self._settled = 0
+        self._work = _Bell()
+        self._hurry = _Bell()
+        self._stopped = False
+        self._thread = threading.Thread(target=self._run, name="firth-spool", daemon=True)
+        self._thread.start()
+
+    def wake(self) -> None:
+        self._work.ring()
+
+    def hurry(self) -> None:
+        """Cuts the pause between two attempts short."""
+        self._hurry.ring()
+
+    def stop(self, timeout_s: float) -> None:
+        self._stopped = True
+        self.wake()
+        self.hurry()
+        self._thread.join(timeout_s)
+
+    def report_refusals(self) -> None:
+        with self._reporting:
+            refusals, self._refusals = self._refusals, Failures()
+        refusals.raise_if_any()
+
+    def _run(self) -> None:
+        failures = 0
+        while not self._stopped:
+            self._settled = 0
+            try:
+                self._attempt()
+            except Exception as error:
+                if not (self.trouble or self._stopped):
+                    _LOG.warning("Writes to %s wait in the spool: %s", self._name, error)
+                self.trouble = str(error) or repr(error)
+                failures = 1 if self._settled else failures + 1
+                self._hurry.wait(backoff_s(failures, _LONGEST_PAUSE_S))
+
+    def _attempt(self) -> None:
+        table = self.table = Table(self._cluster, self._name)
+        table.require_writable(self._ids.unused)
+        self.trouble = None
+        self._ids.fit(table.first_seen_buckets)
+        self._spool.rewind()
+        pipeline = Pipeline(table, Outcomes(lambda _: None), self._ids)
+        try:
+            self._send_all(table, pipeline)
+        finally:
+            pipeline.stop()
+            if pipeline.has_given_up() and not self._settled:
+                # The link may be too slow for the first write.
+                self._cluster.give_up_after_s *= 2
+
+    def _send_all(self, table: Table, pipeline: Pipeline) -> None:
+        window: deque[_Sent] = deque()
+        size = 0
+        while not self._stopped:
+            while window and (window[0].outcome or not window[0].record.intact):
+                size -= len(window[0].record.data)
+                self._settle(window.popleft(), table, pipeline)
+            has_room = len(window) < _WINDOW_WRITES and size < _WINDOW_BYTES
+            if has_room and (record := self._spool.read()):
+                window.append(self._send(record, table, pipeline))
+                size += len(record.data)
+            else:
+                self._work.wait()
+
+    def _send(self, record: Record, table: Table, pipeline: Pipeline) -> _Sent:
+        sent = _Sent(record)
+
+        def end(outcome: Receipt | FirthError) -> None:
+            sent.outcome = outcome
+            self.wake()
+
+        if record.intact:
+            sent.id, rows = stored.decode(record.data)
+            try:
+                pipeline.submit(Write.of(sent.id, rows, table, end))
+            except FirthError as misfit:
+                # A failed look at the table ends the attempt, before a later write can pass.
+                if misfit.code not in ("invalid", "too_large"):
+                    raise
+                table.require_writable(self._ids.unused)
+                end(misfit)
+        return sent
+
+    def _settle(self, sent: _Sent, table: Table, pipeline: Pipeline) -> None:
+        record, error = sent.record, sent.outcome
+        if isinstance(error, FirthError):
+            # A later write's `conflict` may only tell of a restore. Sent again, it is a duplicate.
+            may_pass = error.code not in _OWN_FAULTS or (error.code == "conflict" and self._settled)
+            if may_pass or pipeline.has_given_up():
+                raise error
+            table.require_writable(self._ids.unused)
+            self._set_aside(record, error.code, f"Write {sent.id}: {error}")
+        elif not record.intact:
+            self._skip(record)
+        self._spool.remove(record)
+        self._settled += 1
+
+    def _skip(self, record: Record) -> None:
+        where = f"{record.end - record.start} bytes at {record.start} of {record.segment.path}"
+        if record.end == record.segment.size:
+            _LOG.warning("Dropped an unfinished write: %s", where)
+        else:
+            self._set_aside(record, "invalid", f"The disk has damaged {where}")
+
+    def _set_aside(self, record: Record, code: str, reason: str) -> None:
+        self._spool.keep_as_refused(record, f"{code}: {reason}")
+        message = f"Set aside in {self._spool.refusals.folder}. {reason}"
+        _LOG.error("%s", message)
+        with self._reporting:
+            self._refusals.add(FirthError(code, message))
