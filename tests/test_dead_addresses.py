@@ -4,12 +4,9 @@ import subprocess
 from pathlib import Path
 from urllib.parse import urlsplit
 
-import pytest
-
 from dev_cluster import FIRTH, DevCluster, clean_environment
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The JDK dials one address of a name")
 def test_a_java_client_tries_each_address_of_a_name(cluster: DevCluster, tmp_path: Path) -> None:
     def status(*addresses: str) -> subprocess.CompletedProcess[str]:
         hosts = tmp_path / "hosts"

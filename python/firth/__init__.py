@@ -8,7 +8,7 @@ with firth.Client("http://127.0.0.1:8471") as client:
 from firth._client import Client
 from firth._errors import FirthError
 from firth._imports import Attempt, BadRow, BulkImport, ImportStatus
-from firth._receipt import Part, Receipt
+from firth._receipt import Part, Receipt, RescuedRow
 from firth._spool.writer import RefusedWrite, SpooledWriter
 from firth._writer import Writer
 
@@ -22,6 +22,7 @@ __all__ = [
     "Part",
     "Receipt",
     "RefusedWrite",
+    "RescuedRow",
     "SpooledWriter",
     "Writer",
 ]

@@ -25,6 +25,9 @@ class Client:
         token: a bearer token or a function that gives the current one, or else $FIRTH_TOKEN.
         tls_ca: a PEM file to trust in place of the system's certificates, or else $FIRTH_TLS_CA.
         give_up_after_s: how long a write or a request is retried.
+        compress: whether writes are sent in zstd, as a spool's always are. It is off because it
+            costs CPU at both ends. Turn it on for a slow or metered link: see
+            journal/decisions/spool.md.
     """
 
     def __init__(
@@ -34,6 +37,7 @@ class Client:
         token: str | Callable[[], str] | None = None,
         tls_ca: str | os.PathLike[str] | None = None,
         give_up_after_s: float = 120,
+        compress: bool = False,
     ) -> None:
         urls = urls or (os.environ.get("FIRTH_URL") or "http://127.0.0.1:8471").split(",")
         tls_ca = tls_ca or os.environ.get("FIRTH_TLS_CA")
@@ -43,6 +47,7 @@ class Client:
             lambda: given() if callable(given) else given,
             Path(tls_ca) if tls_ca else None,
             give_up_after_s,
+            compress,
         )
         self._writers: list[Writer | SpooledWriter] = []
 

@@ -1,4 +1,5 @@
 import contextlib
+import gzip
 import http.client
 import json
 import selectors
@@ -30,9 +31,11 @@ class Cluster:
         token: Callable[[], str | None],
         tls_ca: Path | None,
         give_up_after_s: float,
+        compress: bool = False,
     ) -> None:
         self.nodes = Nodes(urls, tls_ca)
         self.give_up_after_s = give_up_after_s
+        self.compress = compress
         self._token = token
 
     def authorization(self) -> dict[str, str]:
@@ -98,10 +101,10 @@ class Cluster:
     def get_once(self, path: str) -> Any:
         return self._exchange("GET", path, None, SILENT_S, Counter())
 
-    def post_once(self, path: str, lines: bytes, write_id: str) -> Any:
-        """Sends a write of JSON lines."""
-        headers = {"content-type": "application/x-ndjson", "idempotency-key": write_id.encode()}
-        return self._exchange("POST", path, lines, self.give_up_after_s, Counter(), headers)
+    def post_lines_once(self, path: str, lines: bytes) -> Any:
+        headers = {"content-type": "application/x-ndjson", "content-encoding": "gzip"}
+        packed = gzip.compress(lines, compresslevel=1)
+        return self._exchange("POST", path, packed, self.give_up_after_s, Counter(), headers)
 
     def _exchange(
         self,

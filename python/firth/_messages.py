@@ -14,6 +14,8 @@ _PREFIX = struct.Struct(">BI")
 # Protobuf field numbers of FlightData, and of the path in its descriptor.
 _DESCRIPTOR, _HEADER, _METADATA, _BODY = 1, 2, 3, 1000
 _PATH = 3
+# No protobuf message begins with this byte.
+_ZSTD = b"\2"
 
 
 class Form(NamedTuple):
@@ -55,7 +57,9 @@ def ask(fields: Mapping[str, int]) -> bytes:
     return _frame(_field(_METADATA, json.dumps(fields).encode()))
 
 
-def batch(write_id: str, rows: pa.RecordBatch) -> Iterator[bytes | memoryview]:
+def batch(
+    write_id: str, rows: pa.RecordBatch, compress: bool = False
+) -> Iterator[bytes | memoryview]:
     """A write's frames, in pieces: its dictionaries, if it has any, and then its rows."""
     for message in list(pa.ipc.MessageReader.open_stream(serialized(rows)))[1:]:
         head = _field(_HEADER, message.metadata.to_pybytes())
@@ -63,6 +67,10 @@ def batch(write_id: str, rows: pa.RecordBatch) -> Iterator[bytes | memoryview]:
             head += _field(_METADATA, write_id.encode())
         body = memoryview(message.body or b"").cast("B")
         head += _varint(_BODY << 3 | 2) + _varint(len(body))
+        if compress:
+            packed = pa.compress(head + body, "zstd", asbytes=True)
+            if len(_ZSTD) + len(packed) < len(head) + len(body):
+                head, body = _ZSTD, memoryview(packed)
         yield _PREFIX.pack(0, len(head) + len(body)) + head
         yield body
 

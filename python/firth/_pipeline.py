@@ -7,8 +7,9 @@ from typing import Any
 
 from firth._errors import FirthError, from_json, unavailable
 from firth._ids import WriteIds
+from firth._json import as_lines
 from firth._outcomes import Outcomes
-from firth._receipt import Part, Receipt
+from firth._receipt import RescuedRow, Part, Receipt
 from firth._repeats import Repeats
 from firth._rows import DictConverter
 from firth._stream import Stream
@@ -140,6 +141,8 @@ class Pipeline:
             self._may_move |= self._url != self._stream.wanted
             return
         self._has_answered = True
+        if "nodes" in answer:
+            self._table.cluster.nodes.learn(answer["nodes"])
         if "alive" in answer:
             return
         if "grant" in answer:
@@ -186,9 +189,11 @@ class Pipeline:
                 self._recover(trouble)
                 return
             if write.revision < self._table.converter.revision:
-                self._convert_again(self._table.converter)
+                self._convert_again()
                 return
             self._repeats.compare(refused, self._url, lambda: self._is_wanted(write))
+        if error.code == "id_reused" and not write.duplicate:
+            write.duplicate = self._compare_as_json(write)
         if write.duplicate:
             self._acknowledge(write.duplicate)
         else:
@@ -221,10 +226,10 @@ class Pipeline:
             self._table.reload_once()
             self._reloaded_at = now
 
-    def _convert_again(self, converter: DictConverter) -> None:
+    def _convert_again(self) -> None:
         # The write stays in a queue throughout, so that it ends whatever is raised here.
         refused = self._sent[0]
-        refused.convert_again(converter)
+        refused.convert_again(self._table)
         if refused.misfit:
             self._sent.popleft().fail(refused.misfit)
             return
@@ -232,7 +237,7 @@ class Pipeline:
         self._rewind()
         self._waiting.appendleft(refused)
         for write in self._waiting:
-            write.convert_again(converter)
+            write.convert_again(self._table)
 
     def _acknowledge(self, answer: Any) -> None:
         parts = tuple(
@@ -247,8 +252,12 @@ class Pipeline:
         self._must_ask = answer.get("crowded", False)
         self._failures = 0
         self._silences.clear()
+        bad_rows = tuple(
+            RescuedRow(bad["row"], bad.get("column", ""), bad["message"])
+            for bad in answer.get("bad_rows", ())
+        )
         write = self._sent.popleft()
-        write.end(self._went_back(parts) or Receipt(write.id, parts))
+        write.end(self._went_back(parts) or Receipt(write.id, parts, bad_rows))
 
     def _went_back(self, parts: tuple[Part, ...]) -> FirthError | None:
         """A writer's offsets rise in each bucket, so a lower one shows that rows are gone."""
@@ -291,6 +300,10 @@ class Pipeline:
 
     def _send(self) -> None:
         while self._waiting and not self._asking:
+            if lines := self._waiting[0].lines:
+                if not self._sent and time.monotonic() >= self._open_at:
+                    self._post(self._waiting[0], lines)
+                break
             if not self._stream:
                 if time.monotonic() < self._open_at:
                     return
@@ -309,11 +322,35 @@ class Pipeline:
             self._stream.send(write.id, write.batch, write.form)
         self._granted = 0
 
+    def _post(self, write: Write, lines: bytes) -> None:
+        """It goes over HTTP, so it keeps its place only by going alone."""
+        self._sent.append(self._waiting.popleft())
+        try:
+            answer = self._table.post(write.id, lines, write.compare_only)
+        except FirthError as error:
+            if error.retry or error.code in ("stale_table", "unauthenticated"):
+                raise
+            self._sent.popleft().fail(error)
+        else:
+            self._acknowledge(answer)
+
+    def _compare_as_json(self, write: Write) -> Any:
+        """Its first try may have gone as JSON, when it did not fit. Gives any acknowledgement."""
+        if not (write.dicts and self._table.has_had_rules):
+            return None
+        try:
+            lines = as_lines(write.dicts.rows(), self._table.converter.schema)
+            return self._table.post(write.id, lines, compare_only=True)
+        except FirthError as error:
+            if error.retry:
+                raise
+            return None
+
     def _follow_restore(self, converter: DictConverter) -> None:
         """A node ends a stream whose dicts were converted for columns that a restore has undone."""
         for write in self._waiting:
             if write.is_undone_in(converter):
-                write.convert_again(converter)
+                write.convert_again(self._table)
 
     def _preferred_node(self) -> str | None:
         """Any node will pass writes on, so a failed search for the best must not hold them up."""

@@ -13,11 +13,21 @@ class Part:
 
 
 @dataclass(frozen=True, slots=True)
+class RescuedRow:
+    """A row that the table has rescued, as it did not fit. Rows count from 1."""
+
+    row: int
+    column: str
+    message: str
+
+
+@dataclass(frozen=True, slots=True)
 class Receipt:
     """A write that is durable."""
 
     id: str
     parts: tuple[Part, ...]
+    bad_rows: tuple[RescuedRow, ...] = ()
 
     @property
     def duplicate_rows(self) -> int:

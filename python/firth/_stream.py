@@ -52,7 +52,7 @@ class Stream:
         if form != self._form:
             self._form = form
             self._queued.append([_messages.new_schema(self._table.uuid, form)])
-        self._queued.append(_messages.batch(write_id, batch))
+        self._queued.append(_messages.batch(write_id, batch, self._table.cluster.compress))
         self._ring()
 
     def ask(self, fields: Mapping[str, int]) -> None:

@@ -9,6 +9,8 @@ from firth._rows import DictConverter
 from firth._schemas import to_arrow
 from firth._timeouts import SILENT_S
 
+_MISFIT_RULES = ("firth.unknown-fields", "firth.bad-rows")
+
 
 class Table:
     """What a writer knows of one table, never of a later one with its name."""
@@ -42,10 +44,17 @@ class Table:
 
     def require_writable(self, unused_id: str) -> None:
         """Sends a write of no rows, which fails only if the link, the token or the table does."""
-        self.cluster.post_once(self._writes_path(), b"", unused_id)
+        self.post(unused_id, b"")
 
-    def _writes_path(self) -> str:
-        return f"{self.path}/writes?tableUuid={self.uuid}"
+    def post(self, write_id: str, lines: bytes, compare_only: bool = False) -> Any:
+        """One try of a write of JSON lines."""
+        query = f"tableUuid={self.uuid}&id={segment(write_id)}" + "&compare=true" * compare_only
+        try:
+            return self.cluster.post_lines_once(f"{self.path}/writes?{query}", lines)
+        except FirthError as error:
+            if error.code in ("stale_table", "not_found"):
+                self.reload_once()  # It raises if the table is gone.
+            raise
 
     def earlier(self) -> list[DictConverter]:
         """For each earlier schema that stored some values otherwise, latest first."""
@@ -79,6 +88,10 @@ class Table:
 
     def _take(self, description: Any) -> None:
         schema = self._same(description)["schema"]
+        rules = description.get("rules", {})
+        # Whether the table adds or rescues what does not fit, and whether it ever may have.
+        self.takes_misfits = any(rules.get(name, "refuse") != "refuse" for name in _MISFIT_RULES)
+        self.has_had_rules = "rules" in description
         self.converter = DictConverter(
             to_arrow(schema), description["revision"], schema.get("checksum", 0)
         )

@@ -6,6 +6,7 @@ from typing import Any
 import pyarrow as pa
 
 from firth._errors import FirthError, unavailable
+from firth._json import as_lines
 from firth._messages import Form, serialized
 from firth._receipt import Receipt
 from firth._rows import DictConverter, KeptDicts
@@ -55,6 +56,8 @@ class Write:
     # Whether it has been compared in its other roundings, and the acknowledgement if one matched.
     compared: bool = False
     duplicate: Any = None
+    # Dicts that no batch can carry are sent as JSON instead, for the node to add or rescue.
+    lines: bytes | None = None
 
     @classmethod
     def of(
@@ -67,7 +70,14 @@ class Write:
         """Copies Arrow data, or checks and converts dicts. There must be a row."""
         revision, checksum, dicts = 0, 0, None
         if isinstance(rows, list):
-            converted, converter = table.convert(rows)
+            try:
+                converted, converter = table.convert(rows)
+            except FirthError as misfit:
+                if misfit.code != "invalid" or not table.takes_misfits:
+                    raise
+                lines = as_lines(rows, table.converter.schema)
+                require_small(size := len(lines), _WRITE_BYTES)
+                return cls(write_id, pa.record_batch({}), size, 0, 0, None, end, size, lines=lines)
             revision, checksum = converter.revision, converter.checksum
             rows, dicts = converted, KeptDicts(rows)
         copy = copied_batch(rows)
@@ -92,13 +102,21 @@ class Write:
         is_current = (self.revision, self.checksum) == (converter.revision, converter.checksum)
         return bool(self.dicts) and not self.misfit and not is_current
 
-    def convert_again(self, converter: DictConverter) -> None:
+    def turn_to_json(self, table: Table) -> None:
+        if self.dicts:
+            self.lines, self.dicts = as_lines(self.dicts.rows(), table.converter.schema), None
+
+    def convert_again(self, table: Table) -> None:
+        converter = table.converter
         if not self.dicts or not self._may_differ_in(converter):
             return
         try:
             self.batch = converter.convert(self.dicts.rows()).combine_chunks().to_batches()[0]
         except FirthError as misfit:
-            self.misfit = misfit
+            if table.takes_misfits:
+                self.turn_to_json(table)
+            else:
+                self.misfit = misfit
             return
         self.size = pa.ipc.get_record_batch_size(self.batch)
         self.revision, self.checksum = converter.revision, converter.checksum

@@ -62,6 +62,7 @@ class Sender:
         self.trouble: str | None = None
         self._spool = spool
         self._cluster = copy.copy(cluster)
+        self._cluster.compress = True
         self._name = table
         self._ids = ids
         self._refusals = Failures()

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.firth.client.net.Gzip;
 import dev.firth.client.net.Http;
 import dev.firth.client.net.IoThread;
 import dev.firth.client.route.Node;
@@ -16,14 +17,18 @@ import dev.firth.wire.Frames;
 import dev.firth.wire.Timeouts;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -133,6 +138,10 @@ public final class Api {
       try {
         HttpResponse<String> response =
             send(node, request(node, method, path, body, timeout), pulseTimeout);
+        if (!response.uri().getHost().equals(node.uri().getHost())
+            && response.headers().firstValue(Frames.CLUSTER_HEADER).isEmpty()) {
+          throw new ConnectException("a proxy at " + response.uri().getHost() + " needs its name");
+        }
         nodes.reached(node);
         if (response.statusCode() / 100 == 2) {
           response.headers().firstValue(Frames.CLUSTER_HEADER).ifPresent(nodes::tagged);
@@ -142,7 +151,15 @@ public final class Api {
       } catch (IOException e) {
         node.shun(IoThread.nowMs());
         failure = Http.unreachable(node.url(), e);
-        if (e instanceof HttpTimeoutException) {
+        boolean neverConnected =
+            e instanceof ConnectException
+                || e instanceof HttpConnectTimeoutException
+                || e instanceof SSLException;
+        if (neverConnected
+            && node.turnToNextAddress(http)
+            && IoThread.nowMs() - startMs < giveUpAfter.toMillis()) {
+          continue;
+        } else if (e instanceof HttpTimeoutException) {
           timeouts++;
         } else if (nodes.neverReached(IoThread.nowMs())) {
           // No amount of waiting mends a wrong certificate.
@@ -167,11 +184,12 @@ public final class Api {
   }
 
   /** Sends a write of JSON lines. */
-  JsonNode write(String path, String id, String lines) {
-    return call("POST", path, new Lines(id, lines), Duration.ofMillis(Timeouts.HANDOFF_MS));
+  JsonNode postLines(String path, byte[] lines) {
+    BodyPublisher packed = BodyPublishers.ofByteArray(Gzip.compress(ByteBuffer.wrap(lines)));
+    return call("POST", path, new Lines(packed), Duration.ofMillis(Timeouts.HANDOFF_MS));
   }
 
-  private record Lines(String writeId, String text) {}
+  private record Lines(BodyPublisher gzipped) {}
 
   static JsonNode parse(String json) {
     try {
@@ -184,12 +202,12 @@ public final class Api {
   private HttpRequest request(
       Node node, String method, String path, @Nullable Object body, Duration timeout) {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(node.url() + path)).timeout(timeout);
+        HttpRequest.newBuilder(URI.create(node.httpUrl() + path)).timeout(timeout);
     if (body instanceof Lines lines) {
       request
           .header("Content-Type", "application/x-ndjson")
-          .header("Idempotency-Key", lines.writeId())
-          .method(method, BodyPublishers.ofString(lines.text()));
+          .header("Content-Encoding", "gzip")
+          .method(method, lines.gzipped());
     } else {
       request
           .header("Content-Type", "application/json")
@@ -215,7 +233,7 @@ public final class Api {
     try {
       return unattended
           ? sendWatching(node, request, pulseTimeout)
-          : http.send(request, BodyHandlers.ofString());
+          : node.http(http).send(request, BodyHandlers.ofString());
     } catch (InterruptedException e) {
       throw Waits.interrupted(e);
     }
@@ -225,11 +243,12 @@ public final class Api {
   private HttpResponse<String> sendWatching(Node node, HttpRequest request, Duration pulseTimeout)
       throws IOException, InterruptedException {
     CompletableFuture<HttpResponse<String>> answer =
-        http.sendAsync(request, BodyHandlers.ofString());
+        node.http(http).sendAsync(request, BodyHandlers.ofString());
     try {
       while (!endsWithin(answer, QUIET)) {
         HttpRequest pulse = request(node, "GET", "/health", null, pulseTimeout);
-        CompletableFuture.anyOf(answer, http.sendAsync(pulse, BodyHandlers.discarding())).get();
+        CompletableFuture.anyOf(answer, node.http(http).sendAsync(pulse, BodyHandlers.discarding()))
+            .get();
       }
       return answer.get();
     } catch (ExecutionException e) {

@@ -2,6 +2,7 @@ package dev.firth.client;
 
 import dev.firth.client.net.Network;
 import dev.firth.client.net.SocketTransport;
+import dev.firth.client.route.HttpAddress;
 import dev.firth.client.route.Nodes;
 import dev.firth.client.spool.Spool;
 import dev.firth.client.stream.Session;
@@ -31,12 +32,7 @@ public final class ClientGroup implements AutoCloseable {
     this.settings = settings;
     nodes = new Nodes(settings.urls());
     SSLContext tls = settings.tls() != null ? settings.tls() : defaultTls();
-    http =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .sslContext(tls)
-            .build();
+    http = HttpAddress.newClient(tls).build();
     network = new Network(settings.ioThreads(), tls, settings.maxConnections());
     tables = new TableCache(nodes);
   }
@@ -57,7 +53,7 @@ public final class ClientGroup implements AutoCloseable {
 
   FirthClient newClient(String writer, Supplier<@Nullable String> token, Runnable afterClose) {
     Api api = new Api(http, nodes, token, settings.giveUpAfter());
-    Session session = newSession(token, settings.giveUpAfter());
+    Session session = newSession(token, settings.giveUpAfter(), settings.compression());
     FirthClient client =
         new FirthClient(
             api,
@@ -73,8 +69,10 @@ public final class ClientGroup implements AutoCloseable {
     return client;
   }
 
-  private Session newSession(Supplier<@Nullable String> token, Duration giveUpAfter) {
-    return new Session(new SocketTransport(network, token), nodes, giveUpAfter.toMillis());
+  private Session newSession(
+      Supplier<@Nullable String> token, Duration giveUpAfter, boolean compress) {
+    return new Session(
+        new SocketTransport(network, token, compress), nodes, giveUpAfter.toMillis());
   }
 
   /** A spool has connections of its own, so that no other write queues behind its backlog. */
@@ -89,7 +87,7 @@ public final class ClientGroup implements AutoCloseable {
           KnownTable known = tables.find(table, api);
           // While the link was down, the table may have been replaced, and so may the nodes.
           known.reload(api);
-          Session session = newSession(token, patience);
+          Session session = newSession(token, patience, true);
           session.haltAtFirstGap();
           return new TableWriter(
               known, api, new Outbox(session, settings.maxInFlightBytes()), new WriteIds(writer));

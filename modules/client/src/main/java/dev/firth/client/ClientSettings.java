@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param maxInFlightBytes how much one client may have unacknowledged before a write blocks
  * @param giveUpAfter how long a write or a request is retried
  * @param maxConnections above this many in a group, no client adds a connection to its first
+ * @param compression whether writes are sent gzipped, as a spool's always are. It is off because it
+ *     costs CPU at both ends. Turn it on for a slow or metered link: see
+ *     journal/decisions/spool.md.
  */
 public record ClientSettings(
     List<String> urls,
@@ -25,7 +28,8 @@ public record ClientSettings(
     long maxInFlightBytes,
     Duration giveUpAfter,
     int ioThreads,
-    int maxConnections) {
+    int maxConnections,
+    boolean compression) {
 
   public ClientSettings {
     urls = List.copyOf(urls);
@@ -40,7 +44,15 @@ public record ClientSettings(
 
   public static ClientSettings of(List<String> urls) {
     return new ClientSettings(
-        urls, () -> null, null, WriteIds.DEFAULT_NAME, 64 << 20, Duration.ofMinutes(2), 1, 15_000);
+        urls,
+        () -> null,
+        null,
+        WriteIds.DEFAULT_NAME,
+        64 << 20,
+        Duration.ofMinutes(2),
+        1,
+        15_000,
+        false);
   }
 
   public ClientSettings withToken(@Nullable String token) {
@@ -50,36 +62,105 @@ public record ClientSettings(
   /** For tokens that expire. The supplier runs on an I/O thread, and must not block. */
   public ClientSettings withTokens(Supplier<@Nullable String> token) {
     return new ClientSettings(
-        urls, token, tls, writer, maxInFlightBytes, giveUpAfter, ioThreads, maxConnections);
+        urls,
+        token,
+        tls,
+        writer,
+        maxInFlightBytes,
+        giveUpAfter,
+        ioThreads,
+        maxConnections,
+        compression);
   }
 
   public ClientSettings withTls(@Nullable SSLContext tls) {
     return new ClientSettings(
-        urls, token, tls, writer, maxInFlightBytes, giveUpAfter, ioThreads, maxConnections);
+        urls,
+        token,
+        tls,
+        writer,
+        maxInFlightBytes,
+        giveUpAfter,
+        ioThreads,
+        maxConnections,
+        compression);
   }
 
   public ClientSettings withWriter(String writer) {
     return new ClientSettings(
-        urls, token, tls, writer, maxInFlightBytes, giveUpAfter, ioThreads, maxConnections);
+        urls,
+        token,
+        tls,
+        writer,
+        maxInFlightBytes,
+        giveUpAfter,
+        ioThreads,
+        maxConnections,
+        compression);
   }
 
   public ClientSettings withMaxInFlightBytes(long maxInFlightBytes) {
     return new ClientSettings(
-        urls, token, tls, writer, maxInFlightBytes, giveUpAfter, ioThreads, maxConnections);
+        urls,
+        token,
+        tls,
+        writer,
+        maxInFlightBytes,
+        giveUpAfter,
+        ioThreads,
+        maxConnections,
+        compression);
   }
 
   public ClientSettings withGiveUpAfter(Duration giveUpAfter) {
     return new ClientSettings(
-        urls, token, tls, writer, maxInFlightBytes, giveUpAfter, ioThreads, maxConnections);
+        urls,
+        token,
+        tls,
+        writer,
+        maxInFlightBytes,
+        giveUpAfter,
+        ioThreads,
+        maxConnections,
+        compression);
   }
 
   public ClientSettings withIoThreads(int ioThreads) {
     return new ClientSettings(
-        urls, token, tls, writer, maxInFlightBytes, giveUpAfter, ioThreads, maxConnections);
+        urls,
+        token,
+        tls,
+        writer,
+        maxInFlightBytes,
+        giveUpAfter,
+        ioThreads,
+        maxConnections,
+        compression);
+  }
+
+  public ClientSettings withCompression(boolean compression) {
+    return new ClientSettings(
+        urls,
+        token,
+        tls,
+        writer,
+        maxInFlightBytes,
+        giveUpAfter,
+        ioThreads,
+        maxConnections,
+        compression);
   }
 
   public ClientSettings withMaxConnections(int maxConnections) {
     return new ClientSettings(
-        urls, token, tls, writer, maxInFlightBytes, giveUpAfter, ioThreads, maxConnections);
+        urls,
+        token,
+        tls,
+        writer,
+        maxInFlightBytes,
+        giveUpAfter,
+        ioThreads,
+        maxConnections,
+        compression);
   }
 }

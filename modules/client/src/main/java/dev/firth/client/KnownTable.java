@@ -155,8 +155,8 @@ final class KnownTable {
     return pathOf(layout.table().name());
   }
 
-  String writesPath() {
-    return path() + "/writes?tableUuid=" + layout.table().uuid();
+  String writesPath(String id) {
+    return path() + "/writes?tableUuid=" + layout.table().uuid() + "&id=" + Api.segment(id);
   }
 
   boolean isGone() {

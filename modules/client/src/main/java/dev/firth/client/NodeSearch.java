@@ -69,8 +69,8 @@ final class NodeSearch {
 
   private static CompletableFuture<?> ask(
       HttpClient http, Node node, BlockingQueue<Node> answered) {
-    HttpRequest health = HttpRequest.newBuilder(URI.create(node.url() + "/health")).build();
-    CompletableFuture<?> request = http.sendAsync(health, BodyHandlers.discarding());
+    HttpRequest health = HttpRequest.newBuilder(URI.create(node.httpUrl() + "/health")).build();
+    CompletableFuture<?> request = node.http(http).sendAsync(health, BodyHandlers.discarding());
     CompletableFuture<?> unused = request.thenRun(() -> answered.add(node));
     return request;
   }

@@ -61,7 +61,22 @@ final class OtherForms {
   CompletableFuture<List<Answer.Ack>> compare(
       Rows sent, RowsBuilder.Values values, ErrorCode code) {
     return CompletableFuture.supplyAsync(() -> forms(sent, values, code), TableCache.REFRESHER)
-        .thenCompose(forms -> tryEach(forms.iterator(), sent));
+        .thenCompose(forms -> tryEach(forms.iterator(), sent))
+        .thenApplyAsync(
+            acks -> acks.isEmpty() && table.layout(api).hasHadRules() ? asJson(values) : acks,
+            TableCache.REFRESHER);
+  }
+
+  /** The first try may have gone as JSON, when it did not fit. */
+  private List<Answer.Ack> asJson(RowsBuilder.Values values) {
+    try {
+      return new JsonWrite(table, api, id, values.rows()).compare().parts();
+    } catch (FirthException e) {
+      if (e.code().retry()) {
+        throw e;
+      }
+      return List.of();
+    }
   }
 
   /**

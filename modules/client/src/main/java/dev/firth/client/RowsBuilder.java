@@ -43,7 +43,11 @@ public final class RowsBuilder {
    * asks whether the table has changed. A row that is refused leaves the builder as it was.
    */
   public RowsBuilder add(Object row) {
-    Object copy = Snapshot.of(row);
+    addCopy(Snapshot.of(row));
+    return this;
+  }
+
+  void addCopy(Object copy) {
     try {
       encoder.add(copy);
     } catch (FirthException misfit) {
@@ -56,7 +60,6 @@ public final class RowsBuilder {
       encoder = again;
     }
     rows.add(copy);
-    return this;
   }
 
   /** The size of the rows so far, to decide when to send them. */

@@ -158,7 +158,7 @@ final class SpoolSender {
     }
   }
 
-  private static CompletableFuture<?> send(Entry entry, TableWriter writer) {
+  private CompletableFuture<?> send(Entry entry, TableWriter writer) {
     if (entry.state() != Entry.State.INTACT) {
       return CompletableFuture.completedFuture(entry);
     }
@@ -167,12 +167,11 @@ final class SpoolSender {
       return writer.write(write.id(), write.rows());
     } catch (FirthException e) {
       // A failed look at the table ends the attempt, before a later write can pass.
-      if (!e.code().isMisfit()) {
+      if (!mayBeOwnFault(e.code())) {
         throw e;
       }
       writer.requireWritable();
-      return CompletableFuture.failedFuture(
-          new FirthException(e.code(), "Write " + write.id() + ": " + e.getMessage()));
+      return CompletableFuture.failedFuture(e);
     }
   }
 

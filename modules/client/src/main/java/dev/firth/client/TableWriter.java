@@ -2,6 +2,7 @@ package dev.firth.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.net.IoThread;
+import dev.firth.client.schema.Snapshot;
 import dev.firth.client.stream.Payload;
 import dev.firth.client.stream.Source;
 import dev.firth.client.stream.Write;
@@ -79,9 +80,12 @@ public final class TableWriter {
     return builder.build();
   }
 
-  /** Writes rows, as {@link #encode} takes them, under a new ID. */
+  /**
+   * Writes rows, as {@link #encode} takes them, under a new ID. If they do not fit, and the table
+   * adds or rescues such rows, the call blocks until they and all earlier writes are answered.
+   */
   public CompletableFuture<WriteResult> write(Iterable<?> rows) {
-    return write(encode(rows));
+    return writeValues(null, rows);
   }
 
   public CompletableFuture<WriteResult> write(Rows rows) {
@@ -89,7 +93,7 @@ public final class TableWriter {
   }
 
   public CompletableFuture<WriteResult> write(String id, Iterable<?> rows) {
-    return write(id, encode(rows));
+    return writeValues(id, rows);
   }
 
   /** Writes under the caller's ID. It may be a new write or a repeat. */
@@ -173,7 +177,24 @@ public final class TableWriter {
 
   /** Sends a write of no rows, which fails only if the link, the token or the table does. */
   void requireWritable() {
-    api.write(table.writesPath(), ids.unused(), "");
+    api.postLines(table.writesPath(ids.unused()), new byte[0]);
+  }
+
+  private CompletableFuture<WriteResult> writeValues(@Nullable String id, Iterable<?> given) {
+    List<Object> copies = new ArrayList<>();
+    given.forEach(row -> copies.add(Snapshot.of(row)));
+    RowsBuilder builder = new RowsBuilder(layout());
+    try {
+      copies.forEach(builder::addCopy);
+    } catch (FirthException misfit) {
+      if (misfit.code() != ErrorCode.INVALID || !layout().takesMisfits() || IoThread.isCurrent()) {
+        throw misfit;
+      }
+      outbox.awaitEarlier();
+      return CompletableFuture.completedFuture(
+          new JsonWrite(table, api, id == null ? nextId() : id, copies).send());
+    }
+    return id == null ? write(builder.build()) : write(id, builder.build());
   }
 
   private void requireOwn(Rows rows) {

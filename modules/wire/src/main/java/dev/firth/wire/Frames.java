@@ -262,10 +262,8 @@ public final class Frames {
   private static void requireWhole(ByteBuffer frame) {
     boolean split = (type(frame) & SAYS_SIBLINGS) != 0;
     if (!split && (type(frame) & SAYS_WHOLE) != 0) {
-      // A lone share gives N's odd factor. Clients of 0.2.0, which send no checksum and mark no
-      // siblings, give the same for shares that lie apart under that many buckets.
-      int aloneFrom = Counts.getInt(frame);
-      split = aloneFrom % 2 == 0 || (aloneFrom > 1 && (type(frame) & SAYS_CHECKSUM) == 0);
+      // A lone share gives N's odd factor. Only clients that send a checksum mark their siblings.
+      split = Counts.getInt(frame) % 2 == 0 || (type(frame) & SAYS_CHECKSUM) == 0;
     }
     if (split) {
       throw invalid(

@@ -76,9 +76,7 @@ class FramesTest {
   /** Clients up to 0.3.0 add 64 and a count, 128 and a checksum, and 16 for a split write. */
   @ParameterizedTest
   @CsvSource({
-    "64, 1, true",
-    "64, 2, false",
-    "64, 3, false",
+    "64, 1, false",
     "192, 1, true",
     "192, 3, true",
     "192, 6, false",

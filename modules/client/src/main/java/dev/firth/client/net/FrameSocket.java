@@ -39,6 +39,7 @@ final class FrameSocket implements Link {
   private final IoThread thread;
   private final Node node;
   private final Supplier<@Nullable String> token;
+  private final boolean compress;
   private final Listener listener;
   private State state = State.CONNECTING;
   private @Nullable InetAddress dialled;
@@ -56,7 +57,9 @@ final class FrameSocket implements Link {
       IoThread thread,
       Node node,
       Supplier<@Nullable String> token,
+      boolean compress,
       Listener listener) {
+    this.compress = compress;
     this.network = network;
     this.thread = thread;
     this.node = node;
@@ -224,6 +227,19 @@ final class FrameSocket implements Link {
     }
   }
 
+  /** If that saves bytes, replaces the head at {@code start}. Returns what must follow the head. */
+  private static ByteBuffer compressed(ByteBuffer out, int start, int tag, ByteBuffer rows) {
+    int typeAt = start + Frames.LENGTH_BYTES;
+    ByteBuffer head = out.slice(typeAt, out.position() - typeAt);
+    byte[] packed = Gzip.compress(head, rows);
+    int length = Frames.MIN_BYTES + 1 + packed.length;
+    if (length >= head.remaining() + rows.remaining()) {
+      return rows;
+    }
+    out.position(start).putInt(length).put(Frames.COMPRESSED).putInt(tag).put(Frames.GZIP);
+    return ByteBuffer.wrap(packed);
+  }
+
   private void fill(ByteBuffer out) {
     while (out.remaining() >= Frames.HEAD_BYTES) {
       if (unsentRows == null) {
@@ -237,8 +253,12 @@ final class FrameSocket implements Link {
           return;
         }
         Request request = next.request();
+        int start = out.position();
         Frames.putHead(out, next.tag(), request);
         unsentRows = request.rows().duplicate();
+        if (compress && unsentRows.hasRemaining()) {
+          unsentRows = compressed(out, start, next.tag(), unsentRows);
+        }
       }
       int bytes = Math.min(out.remaining(), unsentRows.remaining());
       out.put(out.position(), unsentRows, unsentRows.position(), bytes);

@@ -13,8 +13,10 @@ public final class SocketTransport implements Transport {
   private final Network network;
   private final IoThread thread;
   private final Supplier<@Nullable String> token;
+  private final boolean compress;
 
-  public SocketTransport(Network network, Supplier<@Nullable String> token) {
+  public SocketTransport(Network network, Supplier<@Nullable String> token, boolean compress) {
+    this.compress = compress;
     this.network = network;
     this.token = token;
     thread = network.nextThread();
@@ -57,6 +59,6 @@ public final class SocketTransport implements Transport {
 
   @Override
   public Link dial(Node node, Link.Listener listener) {
-    return new FrameSocket(network, thread, node, token, listener);
+    return new FrameSocket(network, thread, node, token, compress, listener);
   }
 }

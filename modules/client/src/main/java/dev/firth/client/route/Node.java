@@ -2,6 +2,7 @@ package dev.firth.client.route;
 
 import dev.firth.wire.Timeouts;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ public final class Node {
   private volatile long shunnedUntilMs;
   private volatile boolean reached;
   private volatile boolean lost;
+  private volatile @Nullable HttpAddress httpAddress;
   private long shunMs;
   private final Supplier<@Nullable String> clusterTag;
   private final Consumer<String> tagged;
@@ -39,6 +41,25 @@ public final class Node {
   /** Takes the tag with which it has accepted a stream, for the group's later requests. */
   public void tagged(String tag) {
     tagged.accept(tag);
+  }
+
+  /** Where its HTTP requests go just now. */
+  public String httpUrl() {
+    HttpAddress address = httpAddress;
+    return address == null ? url : address.url();
+  }
+
+  /** The client for {@link #httpUrl}. */
+  public HttpClient http(HttpClient usual) {
+    HttpAddress address = httpAddress;
+    return address == null ? usual : address.http();
+  }
+
+  /** Sends its HTTP requests to its name's next address. False if that is the first again. */
+  public boolean turnToNextAddress(HttpClient usual) {
+    HttpAddress next = HttpAddress.after(httpAddress, uri, usual);
+    httpAddress = next;
+    return next != null;
   }
 
   public URI uri() {

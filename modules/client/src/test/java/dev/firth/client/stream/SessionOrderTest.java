@@ -114,6 +114,20 @@ class SessionOrderTest {
   }
 
   @Test
+  void aSessionThatHaltsAtAGapTakesNoLaterWrite() {
+    session.haltAtFirstGap();
+    write("old", 0);
+    net.advance(10_500);
+    assertThat(refused).containsExactly("old");
+
+    write("later", 0);
+    net.advance(100);
+
+    assertThat(refused).containsExactly("old", "later");
+    assertThat(session.hasHalted()).isTrue();
+  }
+
+  @Test
   void anAskThatIsRefusedForGoodEndsAllThatItWasFor() {
     spread("first", 0);
     spread("second", 1);

@@ -1,6 +1,7 @@
 package dev.firth.server.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.firth.rows.Compression;
 import dev.firth.runtime.Futures;
@@ -85,7 +86,16 @@ public final class WriteApi implements Router.Upload {
   private CompletableFuture<ApiResponse> write(
       ApiRequest request, Caller caller, Executor io, boolean granted) {
     String header = request.headers().get(ID_HEADER);
-    WriteId id = header == null ? WriteId.madeFor(caller) : WriteId.of(idOf(unquoted(header)));
+    String inQuery = request.query().get("id");
+    WriteId id;
+    if (header != null) {
+      id = WriteId.of(idOf(unquoted(header)));
+    } else if (inQuery != null) {
+      // Some HTTP clients can send only ASCII in a header.
+      id = WriteId.of(Write.parseId(UTF_8.encode(inQuery)));
+    } else {
+      id = WriteId.madeFor(caller);
+    }
     BodyBudget.Claim memory = intake.budget().open();
     return Futures.done()
         .thenRun(() -> caller.requireWrite(TableName.parse(request.path().getFirst()), id.text()))

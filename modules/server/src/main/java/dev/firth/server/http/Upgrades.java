@@ -115,10 +115,7 @@ public record Upgrades(
     Upgrade upgrade = forNodes.getOrDefault(protocol, forAll.get(protocol));
     if (upgrade == null) {
       throw new FirthException(
-          ErrorCode.INVALID,
-          "Send the header 'Upgrade: "
-              + Frames.PROTOCOL
-              + "'. A Java client of release 0.1.0 must be upgraded");
+          ErrorCode.INVALID, "Send the header 'Upgrade: " + Frames.PROTOCOL + "'");
     }
     return upgrade;
   }

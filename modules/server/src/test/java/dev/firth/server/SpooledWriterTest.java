@@ -1,0 +1,171 @@
+package dev.firth.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.client.ClientSettings;
+import dev.firth.client.FirthClient;
+import dev.firth.client.SpooledWriter;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Java client's spool against a whole node. tests/test_spool_faults.py kills it. */
+@Timeout(120)
+final class SpooledWriterTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(90);
+  private static final List<Map<String, String>> ROW = List.of(Map.of("robot", "r"));
+
+  private static TestCluster cluster;
+  private static Socket deaf;
+  private static FirthClient online;
+  private static FirthClient offline;
+
+  @TempDir Path folder;
+
+  record Pose(double eastMetres, Double north) {}
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = new TestCluster(1, null);
+    online = FirthClient.connect(ClientSettings.of(cluster.url(0)).withWriter("röbot"));
+    deaf = new Socket();
+    deaf.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    offline = FirthClient.connect("http://127.0.0.1:" + deaf.getLocalPort());
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    online.close();
+    offline.close();
+    deaf.close();
+    cluster.close();
+  }
+
+  @Test
+  void valuesAreStoredAsAPlainWriterStoresThem() {
+    online
+        .catalog()
+        .createTable(
+            "t.values",
+            """
+        robot string, flag boolean, small int, large long, single float, wide double,
+        price decimal(9,2), day date, hour time, plain timestamp, zoned timestamptz, id uuid,
+        frame binary, ranges list<float>, names map<int, string>,
+        pose struct<east_metres double, north double>""",
+            "robot",
+            2);
+    Map<String, Object> row = new HashMap<>();
+    row.putAll(Map.of("robot", "🤖", "flag", true, "small", (short) -7, "large", Long.MIN_VALUE));
+    row.putAll(Map.of("single", Float.NaN, "wide", 0.1f, "price", new BigDecimal("1.25")));
+    row.putAll(Map.of("day", LocalDate.of(1969, 7, 20), "hour", LocalTime.NOON));
+    row.put("plain", LocalDateTime.parse("1969-07-20T20:17:40.000001999"));
+    row.put("zoned", OffsetDateTime.parse("1969-07-20T20:17:40.5+02:00"));
+    row.putAll(Map.of("id", new UUID(1, -1), "frame", ByteBuffer.allocateDirect(3000).position(1)));
+    row.putAll(Map.of("ranges", new float[] {-0f, 2}, "names", Map.of(1, "robot")));
+    row.put("pose", new Pose(1.5, null));
+
+    try (SpooledWriter writer = online.spooledWriter("t.values", folder)) {
+      String id = writer.write(List.of(row, row));
+      writer.flush(PATIENCE);
+
+      assertThat(
+              online
+                  .table("t.values")
+                  .written("🤖", Map.of(id, online.table("t.values").encode(List.of(row, row)))))
+          .containsExactly(true);
+      assertThatThrownBy(() -> writer.write(List.of(Map.of("robot", new Object()))))
+          .hasMessageContaining("cannot keep a java.lang.Object");
+    }
+  }
+
+  @Test
+  void aRefusedWriteIsKeptBlocksNothingAndCanBeSentAgain() throws Exception {
+    cluster.createTable("t.refused", 1);
+    List<Map<String, String>> withSpeed = List.of(Map.of("robot", "r", "speed", "fast"));
+    List<String> ids;
+    try (SpooledWriter writer = online.spooledWriter("t.refused", folder)) {
+      ids = List.of(writer.write(withSpeed), writer.write(ROW));
+      assertThatThrownBy(() -> writer.flush(PATIENCE))
+          .hasMessageContainingAll("Set aside", "speed");
+    }
+    assertThat(online.table("t.refused").written("r", ids)).containsExactly(false, true);
+
+    try (SpooledWriter writer = online.spooledWriter("t.refused", folder)) {
+      assertThat(writer.refused())
+          .singleElement()
+          .returns(ids.getFirst(), SpooledWriter.Refused::id)
+          .returns(withSpeed, SpooledWriter.Refused::rows);
+      cluster.addColumn("t", "refused", "speed");
+      writer.resendRefused();
+      writer.flush(PATIENCE);
+      assertThat(writer.refused()).isEmpty();
+    }
+    assertThat(online.table("t.refused").written("r", ids)).containsExactly(true, true);
+  }
+
+  @Test
+  void aFullSpoolRefusesMoreAndALaterRunSendsWhatItHolds() {
+    List<String> ids = new ArrayList<>();
+    try (SpooledWriter writer = offline.spooledWriter("t.full", folder, 4000)) {
+      assertThatThrownBy(() -> IntStream.range(0, 200).forEach(_ -> ids.add(writer.write(ROW))))
+          .hasMessageContaining("is full");
+      assertThat(writer.pendingBytes()).isBetween(3900L, 4000L);
+      assertThatThrownBy(() -> writer.flush(Duration.ZERO))
+          .hasMessageContaining("still in the spool");
+      assertThatThrownBy(() -> online.spooledWriter("t.full", folder))
+          .hasMessageContaining("Another writer");
+    }
+
+    try (SpooledWriter writer = online.spooledWriter("t.full", folder, 4000)) {
+      cluster.createTable("t.full", 4);
+      writer.flush(PATIENCE);
+      ids.add(writer.write(ROW));
+      writer.flush(PATIENCE);
+    }
+    assertThat(online.table("t.full").write(ROW).join().parts().getFirst().offset())
+        .isEqualTo(ids.size());
+  }
+
+  @Test
+  void damageCostsOnlyTheWriteThatItHitsAndIsReported() throws IOException {
+    cluster.createTable("t.damaged", 1);
+    List<String> ids;
+    try (SpooledWriter writer = offline.spooledWriter("t.damaged", folder)) {
+      ids = List.of(writer.write(ROW), writer.write(ROW), writer.write(ROW));
+    }
+    try (Stream<Path> files = Files.list(folder.resolve("t.damaged"))) {
+      Path segment = files.sorted().findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(segment);
+      bytes[bytes.length / 2]++;
+      Files.write(segment, bytes);
+    }
+
+    try (SpooledWriter writer = online.spooledWriter("t.damaged", folder)) {
+      assertThatThrownBy(() -> writer.flush(PATIENCE)).hasMessageContaining("The disk has damaged");
+    }
+    assertThat(online.table("t.damaged").written("r", ids)).containsExactly(true, false, true);
+  }
+}
