@@ -93,11 +93,6 @@ def test_python_does_not_take_a_time_for_a_number(
             job.write(0, pa.table({"v": pa.array([5], kind)}), cluster.filesystem())
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="Cells without a header go to today's columns, and a writer's name pins none",
-)
 def test_a_write_without_a_header_is_repeated_after_a_column_was_added(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
@@ -107,7 +102,6 @@ def test_a_write_without_a_header_is_repeated_after_a_column_was_added(
     cluster.firth(*command)
     cluster.firth("table", "alter", table, "--add", "z long")
 
-    again = cluster.firth(*command, check=False)
-    if "it has 2 cell(s), and 3 are expected" in again.stderr:
-        pytest.fail(again.stderr)
+    assert "it has 2 cell(s)" in cluster.firth(*command[:-1], "--writer=new", check=False).stderr
+    again = cluster.firth(*command)
     assert "already had the other 2" in again.stdout

@@ -14,7 +14,9 @@ from spark import java_home, spark_session
 # Each page, with the table that it writes to and the rows that this must end with.
 PAGES = {
     "quick-start.md": ("fleet.events", 3),
-    "writing.md": ("depot.trips", 108),
+    "writing.md": ("depot.trips", 8),
+    "connect-a-robot.md": ("depot.poses", 2),
+    "run-a-gateway.md": ("depot.readings", 100),
     "nightly-import.md": ("nightly.trips", 5),
     "reading.md": ("depot.batteries", 3),
 }

@@ -14,7 +14,7 @@ import pyarrow as pa
 import pytest
 
 import firth
-from dev_cluster import DevCluster
+from dev_cluster import DevCluster, dev_cluster, eventually
 from firth import _timeouts
 
 FRAMES = pa.schema([pa.field("robot", pa.string(), False), ("frame", pa.binary())])
@@ -91,6 +91,31 @@ def test_one_url_is_enough_and_a_slow_write_crosses_the_link_once(balancer: Bala
         writes = [writer.write({"robot": "r", "frame": bytes([n])}) for n in range(50)]
         balancer.cut()
         assert [write.result().parts[0].offset for write in writes] == list(range(2, 52))
+
+
+def test_compression_saves_most_bytes_and_changes_no_value(balancer: Balancer, table: str) -> None:
+    rows = [{"robot": "r", "frame": bytes([n]) * 1000} for n in range(200)]
+    with firth.Client(f"http://127.0.0.1:{balancer.port}", compress=True) as client:
+        client.create_table(table, FRAMES, key="robot")
+        client.writer(table).write(rows, id="r:1")
+    assert balancer.passed < 50_000
+
+    with firth.Client(f"http://127.0.0.1:{balancer.port}") as client:
+        assert client.writer(table).write(rows, id="r:1").result().duplicate_rows == 200
+
+
+def test_a_writer_turns_to_a_node_that_joined_while_all_went_well(tmp_path: Path) -> None:
+    with dev_cluster(tmp_path, nodes=2) as cluster, firth.Client(cluster.url) as client:
+        first, late = cluster.nodes
+        late.stop()
+        client.create_table("test.joined", FRAMES, key="robot")
+        writer, known = client.writer("test.joined"), client._cluster.nodes
+        writer.write({"robot": "r"}).result()
+
+        with cluster.serving(late.name, urlsplit(late.http).port or 0):
+            eventually(lambda: late.http in known._members or None, "news of the node")
+            with first.paused():
+                writer.write({"robot": "r"}).result()
 
 
 def test_the_timeouts_are_those_of_the_java_client_and_the_nodes() -> None:

@@ -237,19 +237,3 @@ def test_a_write_that_waits_for_room_is_given_up_with_those_before_it(nodes: lis
     writer.write({"robot": "r"}).result()
     with pytest.raises(firth.FirthError, match="2 writes failed"):
         writer.close()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only failures bring news of nodes")
-def test_a_writer_turns_to_a_node_that_joined_while_all_went_well(nodes: list[Node]) -> None:
-    first, *later = nodes
-    del nodes[1:]
-    with connect(nodes, give_up_after_s=60) as client:
-        writer = client.writer(TABLE)
-        nodes += later
-        for _ in range(20):
-            writer.write({"robot": "r"}).result()
-            time.sleep(0.1)
-        first.awake.clear()
-        taken = futures.wait([writer.write({"robot": "r"})], 4 * SILENT_S).done
-        first.awake.set()
-    assert taken

@@ -1,6 +1,7 @@
 package dev.firth.importer;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
@@ -26,6 +27,7 @@ import dev.firth.wire.RowOrder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -94,12 +97,23 @@ public final class FileWrites {
     List<InputFile> files = inputs.find(places, folders, notes);
     Readers quiet = new Readers(inputs, options, _ -> {});
     SplitFrames.requireIndexInColumns(files, quiet);
-    Trial trial = new Trial();
+    Trial trial = new Trial(schema);
     RowFeed tried = new RowFeed(schema, new WriteCuts(), trial);
     Units.requireAlike(
         SchemaParser.fromJson(layout.description().path("schema")), tried.row(), files, quiet);
     Readers readers = new Readers(inputs, options, notes);
-    read(readers, files, tried);
+    try {
+      read(readers, files, tried);
+    } catch (FirthException misfit) {
+      boolean mayPredateColumns =
+          options.noHeader()
+              && writer != null
+              && new EarlierRun(client.api(), layout, writer + "/files", 1).wroteAnything();
+      if (!mayPredateColumns) {
+        throw misfit;
+      }
+      trial = tryFewerColumns(quiet, files).orElseThrow(() -> misfit);
+    }
     readers.unusedSkips().forEach(notes);
     Predicate<TextRows> cuts = new WriteCuts();
     if (writer != null) {
@@ -111,8 +125,43 @@ public final class FileWrites {
         earlier = trial.findEarlier(writer + "/files");
       }
     }
-    RowFeed feed = new RowFeed(schema, cuts, this::send);
+    RowSchema read = trial.columns;
+    RowFeed feed =
+        new RowFeed(
+            read,
+            cuts,
+            rows -> send(read == schema ? rows.take() : ByName.convert(read, schema, rows.take())));
     return finish(() -> read(quiet, files, feed));
+  }
+
+  /**
+   * For a repeat of files without a header: leaves out the newest columns until the files fit. A
+   * wrong guess adds no row, since the first write is compared with the earlier run's.
+   */
+  private Optional<Trial> tryFewerColumns(Readers readers, List<InputFile> files)
+      throws IOException {
+    ObjectNode description = (ObjectNode) layout.description();
+    description.withObjectProperty("partition_spec").putArray("fields");
+    ArrayNode fields = description.withArray("/schema/fields");
+    while (true) {
+      int newest =
+          IntStream.range(0, fields.size())
+              .boxed()
+              .max(Comparator.comparing(i -> fields.get(i).path("id").asInt()))
+              .orElseThrow();
+      JsonNode dropped = fields.remove(newest);
+      if (dropped.path("required").asBoolean()
+          || dropped.path("id").equals(description.path("key_field_id"))) {
+        return Optional.empty();
+      }
+      Trial trial = new Trial(compile(description));
+      try {
+        read(readers, files, new RowFeed(trial.columns, new WriteCuts(), trial));
+        return Optional.of(trial);
+      } catch (FirthException _) {
+        // More than one column may have been added.
+      }
+    }
   }
 
   /** A pipe cannot be read twice, so the rows before a bad one are written. */
@@ -167,9 +216,9 @@ public final class FileWrites {
     }
   }
 
-  private void send(TextRows rows) {
+  private void send(List<BucketRows> rows) {
     count();
-    Rows write = rowsOf(layout, rows.take(), null);
+    Rows write = rowsOf(layout, rows, null);
     if (earlier == null) {
       uncounted.add(table.write(write));
       return;
@@ -237,7 +286,10 @@ public final class FileWrites {
   }
 
   private static RowSchema compile(TableLayout wanted) {
-    JsonNode description = wanted.description();
+    return compile(wanted.description());
+  }
+
+  private static RowSchema compile(JsonNode description) {
     Schema columns = SchemaParser.fromJson(description.path("schema"));
     Map<Integer, Schema> schemas = underFormerNames(description.path("schema"));
     schemas.put(columns.schemaId(), columns);
@@ -247,7 +299,7 @@ public final class FileWrites {
             columns.schemaId(),
             PartitionSpecParser.fromJson(columns, description.path("partition_spec")),
             description.path("key_field_id").asInt(),
-            wanted.buckets()),
+            description.path("buckets").asInt()),
         columns.schemaId());
   }
 
@@ -270,7 +322,12 @@ public final class FileWrites {
 
   /** Checks each write as a node would, and counts them. */
   private final class Trial implements RowFeed.Drain {
+    final RowSchema columns;
     private int count;
+
+    Trial(RowSchema columns) {
+      this.columns = columns;
+    }
 
     @Override
     public void accept(TextRows rows) {

@@ -15,6 +15,7 @@ import dev.firth.server.auth.Policy;
 import dev.firth.server.auth.ReloadedFiles;
 import dev.firth.server.auth.SharedRules;
 import dev.firth.server.flight.FlightServer;
+import dev.firth.server.flight.NodeUrls;
 import dev.firth.server.http.ClusterTag;
 import dev.firth.server.http.HttpServer;
 import dev.firth.server.http.Upgrades;
@@ -211,7 +212,9 @@ public final class NodeServer implements AutoCloseable {
                     threads::trouble,
                     this::drain));
     new AccessApi(loop, rules).addTo(routes.router());
-    FlightServer puts = new FlightServer(threads, intake, gate, bodies, connections);
+    NodeUrls urls =
+        new NodeUrls(loop, () -> served.members().stream().map(peer -> peer.url()).toList());
+    FlightServer puts = new FlightServer(threads, intake, gate, bodies, connections, urls);
     Upgrades upgrades = onLoop(() -> upgrades(served, intake, bodies, puts));
     String endpoint = settings.node().readerConfig().getOrDefault("s3.endpoint", "");
     ClusterTag tag =

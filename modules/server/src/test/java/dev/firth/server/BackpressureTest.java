@@ -91,7 +91,9 @@ class BackpressureTest {
             () -> false,
             null)
         .listen(address(port), threads.io(), seats);
-    flight = new FlightServer(threads, intake, gate, budget, seats).listen(address(port + 1), null);
+    flight =
+        new FlightServer(threads, intake, gate, budget, seats, List::of)
+            .listen(address(port + 1), null);
   }
 
   @AfterEach

@@ -75,13 +75,7 @@ class FramesTest {
 
   /** Clients up to 0.3.0 add 64 and a count, 128 and a checksum, and 16 for a split write. */
   @ParameterizedTest
-  @CsvSource({
-    "64, 1, false",
-    "192, 1, true",
-    "192, 3, true",
-    "192, 6, false",
-    "208, 1, false"
-  })
+  @CsvSource({"64, 1, false", "192, 1, true", "192, 3, true", "192, 6, false", "208, 1, false"})
   void aShareOfAnOlderClientIsTakenOnlyIfItIsItsWholeWrite(int flags, int count, boolean taken) {
     ByteBuffer head = frameOf(SHARE.with(ByteBuffer.allocate(0)));
     ByteBuffer frame = ByteBuffer.allocate(128).put(head).put((byte) count);

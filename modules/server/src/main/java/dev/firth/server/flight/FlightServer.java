@@ -29,6 +29,7 @@ import io.netty.util.AsciiString;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -60,10 +61,17 @@ public final class FlightServer {
   private final Connections connections;
   private final Intake intake;
   private final Gate gate;
+  private final Supplier<List<String>> nodes;
   private final BodyBudget budget;
 
   public FlightServer(
-      Threads threads, Intake intake, Gate gate, BodyBudget budget, Connections connections) {
+      Threads threads,
+      Intake intake,
+      Gate gate,
+      BodyBudget budget,
+      Connections connections,
+      Supplier<List<String>> nodes) {
+    this.nodes = nodes;
     this.connections = connections;
     this.threads = threads;
     this.intake = intake;
@@ -170,7 +178,7 @@ public final class FlightServer {
     EventExecutor home = threads.currentIo();
     Results results = new Results(call, budget, intake.stats(), home);
     inbox.open(results, seat);
-    Notes notes = withNotes ? new Notes(results, intake, home, inbox) : null;
+    Notes notes = withNotes ? new Notes(results, intake, home, inbox, nodes) : null;
     PutStream stream = new PutStream(results, intake, caller, home, inbox, notes);
     results.pace();
     return stream;

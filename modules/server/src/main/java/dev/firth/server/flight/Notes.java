@@ -10,10 +10,13 @@ import dev.firth.wire.Timeouts;
 import io.netty.util.concurrent.EventExecutor;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * What an {@link UpgradedCall} carries besides batches and their results: asks and grants, as in
@@ -75,17 +78,27 @@ final class Notes {
     }
   }
 
+  private static final int MOST_NODES = 32;
+
   private final Results results;
   private final Intake intake;
   private final EventExecutor home;
   private final Inbox inbox;
+  private final Supplier<List<String>> nodes;
+  private List<String> toldNodes = List.of();
 
-  Notes(Results results, Intake intake, EventExecutor home, Inbox inbox) {
+  Notes(
+      Results results,
+      Intake intake,
+      EventExecutor home,
+      Inbox inbox,
+      Supplier<List<String>> nodes) {
+    this.nodes = nodes;
     this.results = results;
     this.intake = intake;
     this.home = home;
     this.inbox = inbox;
-    watch();
+    var _ = home.schedule(this::watch, Timeouts.REASSURE_MS, TimeUnit.MILLISECONDS);
   }
 
   void grant(long bytes) {
@@ -98,7 +111,7 @@ final class Notes {
       return;
     }
     boolean awaited = inbox.takeArrivals() || results.isOwing();
-    if (!results.takeSpoken() && awaited) {
+    if ((!results.takeSpoken() && awaited) || !nodes.get().equals(toldNodes)) {
       intake.ping(this::reassure, home);
     }
     var _ = home.schedule(this::watch, Timeouts.REASSURE_MS, TimeUnit.MILLISECONDS);
@@ -107,8 +120,13 @@ final class Notes {
   private void reassure(Answer answer) {
     if (answer instanceof Answer.Refusal refusal) {
       results.abort(new FirthException(refusal.code(), refusal.message()));
-    } else {
+    } else if (nodes.get().equals(toldNodes)) {
       results.note(Map.of("alive", true));
+    } else {
+      toldNodes = nodes.get();
+      List<String> some = new ArrayList<>(toldNodes);
+      Collections.shuffle(some);
+      results.note(Map.of("alive", true, "nodes", some.stream().limit(MOST_NODES).toList()));
     }
   }
 }

@@ -1,0 +1,45 @@
+# A spool on disk in both clients
+
+## The problem
+
+Writes failed after two minutes offline, a writer needed a network to open, and the manual's recipe left the numbering to each robot's team.
+
+## Choices
+
+These were settled by reasoning. The rivals were not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| IDs | A random name for each run, and the ID stored with the write | A counter on disk, which a lost tail, a restore or a clone gives out again |
+| What is stored | Values by name | Encoded rows, which need a schema and so a network |
+| Files | Segments that only one run appends to, each with a random marker | SQLite, which Java's client lacks. One file for all runs, which must be cut after a tear |
+| Live writes | They follow the backlog. Other writers have their own connections | Newest first, which breaks each key's order |
+| A write that is given up | Its session takes nothing more, and a new one starts from the oldest | Going on once the caller is told: a pipelining sender could pass the gap |
+| A refusal | Set aside, once a write of no rows shows that the token and the table are well | By its code alone: a wrong token would set the whole backlog aside |
+| Compression | Always from a spool, and else a setting. Java has gzip, and Python zstd | A codec as a new dependency |
+| Rows that a table adds or rescues | Sent alone, as JSON over HTTP | Doing the node's work again in both clients |
+
+## Faults
+
+`SPOOL_KILLS=300 pytest tests/test_spool_faults.py`, on three nodes, before compression was added. Each program was killed 301 times and confirmed 76,580 writes. The nodes were stopped 15 times.
+The last offline run wrote 10,800, which stands for three hours of one a second.
+
+| | There once, in order | Set aside, as meant | Destroyed on the disk by the test, and at most once |
+|---|---|---|---|
+| Python | 40,289 | 421 | 35,870 |
+| Java | 59,510 | 620 | 16,450 |
+
+## Speed
+
+`measure/spool.py`, two runs, with the client, a node and a store of 50-200 ms on two cores of a busy machine. A live writer to the same bucket took 140-210 ms when calm.
+
+| Write | Client | ms a write | Writes a second, catching up | Live writer's median, ms |
+|---|---|---|---|---|
+| 100 B | Python | 0.37-0.41 | 142-148 | 961-969 |
+| 100 B | Java | 0.30-0.34 | 4,306-4,772 | 170-178 |
+| 30 kB | Python | 1.5-1.6 | 407-432 | 189-196 |
+| 30 kB | Java | 1.1-1.2 | 329-346 | 155-169 |
+| 1 MB | Python | 4.5-5.2 | 42-44 | 170-178 |
+| 1 MB | Java | 4.0-4.3 | 22-24 | 181-184 |
+
+The first line is a miss.
