@@ -237,3 +237,20 @@ def test_a_cut_or_a_wrong_byte_anywhere_costs_only_the_records_that_it_hits(tmp_
         assert intact_records(tmp_path) == records[:hit]
         file.write_bytes(whole[:place] + bytes([whole[place] ^ 32]) + whole[place + 1 :])
         assert intact_records(tmp_path) == records[:hit] + records[hit + 1 :]
+
+
+def test_rows_that_the_table_adds_or_rescues_keep_their_place(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    rules = {"firth.unknown-fields": "add", "firth.bad-rows": "rescue"}
+    writes = [row(0), row(1) | {"new": 1.5}, row(2), row(3) | {"seq": "bad"}, row(4)]
+    with firth.Client(cluster.url) as client:
+        client.create_table(table, SCHEMA, key="robot", properties=rules)
+        writer, plain = client.spooled_writer(table, tmp_path), client.writer(table)
+        ids = [writer.write(rows) for rows in writes]
+        writer.flush()
+        for write_id, rows in zip(ids, writes, strict=True):
+            assert plain.write(rows, id=write_id).result().duplicate_rows == 1
+
+    assert written(cluster, table) == [0, 1, 2, None, 4]
+    assert cluster.read(table, 1)["new"].drop_null().to_pylist() == [1.5]

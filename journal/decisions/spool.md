@@ -29,6 +29,8 @@ The last offline run wrote 10,800, which stands for three hours of one a second.
 | Python | 40,289 | 421 | 35,870 |
 | Java | 59,510 | 620 | 16,450 |
 
+In another run, each client wrote 19,000 times, and had no network for the first 30 minutes. Both then delivered 18,805 once and in order, and set the 195 bad ones aside.
+
 ## Speed
 
 `measure/spool.py`, two runs, with the client, a node and a store of 50-200 ms on two cores of a busy machine. A live writer to the same bucket took 140-210 ms when calm.
@@ -42,4 +44,5 @@ The last offline run wrote 10,800, which stands for three hours of one a second.
 | 1 MB | Python | 4.5-5.2 | 42-44 | 170-178 |
 | 1 MB | Java | 4.0-4.3 | 22-24 | 181-184 |
 
-The first line is a miss.
+The first line is a miss, and its cause is not known. The wait of about 1 s suggests grants that are not used up and must expire.
+A node spends a grant by whole messages, while Python asks by its batches' sizes. Adding the ID's bytes to the ask changed nothing (134-152 a second), and was dropped.

@@ -9,7 +9,7 @@ from firth._errors import FirthError, from_json, unavailable
 from firth._ids import WriteIds
 from firth._json import as_lines
 from firth._outcomes import Outcomes
-from firth._receipt import RescuedRow, Part, Receipt
+from firth._receipt import Part, Receipt, RescuedRow
 from firth._repeats import Repeats
 from firth._rows import DictConverter
 from firth._stream import Stream

@@ -150,6 +150,36 @@ final class SpooledWriterTest {
   }
 
   @Test
+  void rowsThatTheTableAddsOrRescuesAreWrittenOnce() throws Exception {
+    cluster.createTable("t.lenient", 1);
+    cluster.sendAsNode(
+        "POST",
+        "/iceberg/v1/namespaces/t/tables/lenient",
+        """
+        {"requirements": [], "updates": [{"action": "set-properties",
+         "updates": {"firth.unknown-fields": "add", "firth.bad-rows": "rescue"}}]}""");
+    List<List<?>> writes =
+        List.of(
+            ROW,
+            List.of(Map.of("robot", "r", "speed", 1.5)),
+            ROW,
+            List.of(Map.of("robot", "r", "speed", "bad")),
+            ROW);
+
+    try (SpooledWriter writer = online.spooledWriter("t.lenient", folder)) {
+      List<String> ids = writes.stream().map(writer::write).toList();
+      writer.flush(PATIENCE);
+
+      for (int i = 0; i < ids.size(); i++) {
+        assertThat(
+                online.table("t.lenient").write(ids.get(i), writes.get(i)).join().duplicateRows())
+            .isOne();
+      }
+    }
+    assertThat(online.table("t.lenient").reloadLayout().columns()).contains("speed");
+  }
+
+  @Test
   void damageCostsOnlyTheWriteThatItHitsAndIsReported() throws IOException {
     cluster.createTable("t.damaged", 1);
     List<String> ids;
