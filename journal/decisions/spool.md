@@ -44,5 +44,8 @@ In another run, each client wrote 19,000 times, and had no network for the first
 | 1 MB | Python | 4.5-5.2 | 42-44 | 170-178 |
 | 1 MB | Java | 4.0-4.3 | 22-24 | 181-184 |
 
-The first line is a miss, and its cause is not known. The wait of about 1 s suggests grants that are not used up and must expire.
+The first line was a miss. The wait of about 1 s suggested grants that are not used up and must expire, which was wrong.
 A node spends a grant by whole messages, while Python asks by its batches' sizes. Adding the ID's bytes to the ask changed nothing (134-152 a second), and was dropped.
+
+A plain writer was as slow once it compressed, at 6.5 ms a write. That is the nap of a node's I/O thread after a light turn. Each message went to a pool to be expanded, which ended the turn.
+Small messages are now expanded in place. 3,000 compressed writes then took 1.5 s instead of 19.8, and through a spool 3.7 s instead of 19.8, nearly all of it for the disk. One run each; the live writer was not timed again.

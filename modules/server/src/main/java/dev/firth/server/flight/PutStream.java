@@ -97,15 +97,15 @@ final class PutStream extends ServerCall.Listener<byte[]> {
 
   private void expand(Compression compression, ByteBuffer compressed) {
     BodyBudget.Claim memory = intake.budget().open();
+    CompletableFuture<byte[]> expanded =
+        intake.expand(compression, compressed, FlightServer.MESSAGE_BYTES, memory);
     then(
-        intake
-            .expand(compression, compressed, FlightServer.MESSAGE_BYTES, memory)
-            .whenCompleteAsync(
-                (message, _) -> {
-                  memory.release();
-                  inbox.expanded(message == null ? 0 : message.length);
-                },
-                home),
+        expanded.whenCompleteAsync(
+            (message, _) -> {
+              memory.release();
+              inbox.expanded(message == null ? 0 : message.length);
+            },
+            expanded.isDone() ? Runnable::run : home),
         this::take,
         this::fail);
   }

@@ -13,6 +13,7 @@ import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
 import dev.firth.wire.Request;
 import dev.firth.wire.Share;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class Intake {
   /** Converting more would delay the other connections of an I/O thread. */
   private static final int INLINE_BYTES = 256 << 10;
+
+  /** Many tiny bodies that expanded further would delay them too. */
+  private static final int INLINE_RATIO = 32;
 
   /** As in the stream protocol's relay: a nap after a light turn makes the next wake worth more. */
   private static final long NAP_NS = 6_000_000;
@@ -114,9 +118,23 @@ public final class Intake {
     return Futures.callOn(this::parse, () -> swelling.convert(conversions));
   }
 
-  /** Decompresses on a pool, where the future completes. The claim grows to the result's size. */
+  /**
+   * Decompresses a small body at once, since a stream would wait out a nap after each trip to the
+   * pool. For a large one the future completes on the pool. The claim grows to the result's size.
+   */
   public CompletableFuture<byte[]> expand(
       Compression compression, ByteBuffer compressed, int limit, BodyBudget.Claim memory) {
+    if (compressed.remaining() <= INLINE_BYTES / 4) {
+      try {
+        return CompletableFuture.completedFuture(
+            compression.expand(
+                compressed,
+                Math.min(INLINE_BYTES, INLINE_RATIO * compressed.remaining()),
+                memory::resize));
+      } catch (FirthException _) {
+        // It may only be larger than it looked.
+      }
+    }
     return Futures.callOn(this::parse, () -> compression.expand(compressed, limit, memory::resize));
   }
 
