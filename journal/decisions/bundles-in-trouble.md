@@ -37,6 +37,12 @@ A proposal can now arrive twice, so an owner gives the same promise to both. A l
 
 The checker had a fault too. It took the closing of a dropped table's buckets for a handoff, and so marked their open bundles as committed.
 
+## A lost call that nobody sent again
+
+[Recorded clients](../runs/clients-through-cuts.md) then waited 18 s when random links were cut for 0.5 to 4 s, over and over. A story with such cuts missed the limit in 12 of 24 runs.
+I had sent a call again only if probes did not reach its owner either. When the cut had healed by then, the call stayed lost for 5 s, and its reservation held up every later part of the table.
+A call is now sent again unless the link is still answering earlier ones. That leaves 1 of 24, with a median of 10.1 s.
+
 ## Not done
 
 A node that is full still moves buckets at once. On a machine where all nodes are starved, that moved buckets 18 to 64 times in one run, and each move stalls the table's gateways.

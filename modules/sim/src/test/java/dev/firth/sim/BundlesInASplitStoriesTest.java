@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Two of five nodes are cut from the others, and then one more thing happens to four gateways. */
+/** Four gateways write while five nodes are cut from each other in various ways. */
 final class BundlesInASplitStoriesTest {
   private static final int BUCKETS = 32;
 
@@ -28,8 +28,23 @@ final class BundlesInASplitStoriesTest {
     writeThroughASplit(seed, story -> new Admin(story.rig.clients()).doubleBuckets(Story.TABLE));
   }
 
-  private static void writeThroughASplit(long seed, Consumer<Story> oneMoreThing) {
+  @Stories
+  void linksAreCutOverAndOver(long seed) {
     Story story = new Story(seed, BUCKETS);
+    List<List<Stream>> gateways = spreadOverFiveNodes(story);
+    for (long endMs = story.world.nowMs() + 45_000; story.world.nowMs() < endMs; ) {
+      Host one = story.world.pick(story.rig.running());
+      Host other = story.world.pick(story.rig.running().stream().filter(h -> h != one).toList());
+      long ms = story.world.between(500, 4_000);
+      story.faults.cut(one.name(), other.name(), ms);
+      story.faults.cut(other.name(), one.name(), ms);
+      writeFor(story, gateways, story.world.between(200, 1_200));
+    }
+
+    story.end();
+  }
+
+  private static List<List<Stream>> spreadOverFiveNodes(Story story) {
     story.until(story.rig.start("node-3")::started);
     story.until(story.rig.start("node-4")::started);
     story.world.run(3_000);
@@ -38,6 +53,12 @@ final class BundlesInASplitStoriesTest {
     assertThat(IntStream.range(0, BUCKETS).mapToObj(story::owner).distinct()).hasSize(5);
 
     story.keepTime();
+    return gateways;
+  }
+
+  private static void writeThroughASplit(long seed, Consumer<Story> oneMoreThing) {
+    Story story = new Story(seed, BUCKETS);
+    List<List<Stream>> gateways = spreadOverFiveNodes(story);
     List<Host> hosts = story.rig.running();
     for (Host one : hosts.subList(0, 2)) {
       for (Host other : hosts.subList(2, 5)) {
