@@ -110,7 +110,7 @@ public final class Fixtures {
     private final Store behind;
     private final long maxDelayMs;
     private CompletableFuture<Void> released = new CompletableFuture<>();
-    private String heldPrefix;
+    private List<String> heldPrefixes = List.of();
     private long requests;
 
     public HoldingStore(Loop loop) {
@@ -123,13 +123,13 @@ public final class Fixtures {
       this.maxDelayMs = maxDelayMs;
     }
 
-    public void hold(String prefix) {
-      heldPrefix = prefix;
+    public void hold(String... prefixes) {
+      heldPrefixes = List.of(prefixes);
       released = new CompletableFuture<>();
     }
 
     public void release() {
-      heldPrefix = null;
+      heldPrefixes = List.of();
       released.complete(null);
     }
 
@@ -143,7 +143,7 @@ public final class Fixtures {
 
     private <T> CompletableFuture<T> pass(String key, Supplier<CompletableFuture<T>> request) {
       requests++;
-      boolean held = heldPrefix != null && key.startsWith(heldPrefix);
+      boolean held = heldPrefixes.stream().anyMatch(key::startsWith);
       long halfMs = loop.random().nextLong(maxDelayMs / 4, maxDelayMs + 1) / 2;
       return (held ? released : loop.sleep(halfMs))
           .thenCompose(_ -> request.get())

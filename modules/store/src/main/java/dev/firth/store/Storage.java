@@ -9,8 +9,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -52,6 +54,12 @@ public final class Storage {
   private final Store store;
   private final Hedges smallHedges;
   private final Hedges largeHedges;
+
+  /**
+   * Copies under new keys have their own budget, as futile copies to a slow key use up the other.
+   */
+  private final Hedges renamedHedges;
+
   private final Losses losses;
   private final Damage damage;
   private final StuckPuts stuckPuts;
@@ -78,6 +86,7 @@ public final class Storage {
     this.store = store;
     this.smallHedges = new Hedges(64);
     this.largeHedges = new Hedges(3);
+    this.renamedHedges = new Hedges(16);
     this.losses = new Losses(loop, knownLossy);
     this.damage = new Damage(loop);
     this.stuckPuts = new StuckPuts(loop);
@@ -93,6 +102,7 @@ public final class Storage {
     this.store = shared.store;
     this.smallHedges = shared.smallHedges;
     this.largeHedges = shared.largeHedges;
+    this.renamedHedges = shared.renamedHedges;
     this.losses = shared.losses;
     this.damage = shared.damage;
     this.stuckPuts = shared.stuckPuts;
@@ -219,6 +229,43 @@ public final class Storage {
   /** As {@link #put(String, byte[])}. The caller keeps the body alive until the future ends. */
   public CompletableFuture<Void> put(String key, ByteBuf body) {
     return putIf(key, null, body).run().thenAccept(_ -> {});
+  }
+
+  /**
+   * As {@link #put(String, ByteBuf)}, for an object that may have any unused name. A hedge takes a
+   * new one, and so gets round a slow part of the store. Answers with the key that landed first.
+   * The other copies are deleted.
+   */
+  public CompletableFuture<String> putUnderAny(
+      String first, Supplier<String> others, ByteBuf body) {
+    Map<String, CompletableFuture<PutResult>> tries = new LinkedHashMap<>();
+    Supplier<CompletableFuture<String>> attempt =
+        () -> {
+          String key =
+              tries.entrySet().stream()
+                  .filter(earlier -> earlier.getValue().isDone())
+                  .map(Map.Entry::getKey)
+                  .findFirst()
+                  .orElseGet(() -> tries.isEmpty() ? first : others.get());
+          CompletableFuture<PutResult> put = store.putIf(key, null, body).thenApply(Storage::known);
+          tries.put(key, put);
+          return put.thenApply(_ -> key);
+        };
+    long bytes = (long) body.readableBytes() * loop.scale();
+    Hedges hedges = bytes > LARGE_BYTES ? largeHedges : renamedHedges;
+    return followed(first, attempts(Verb.WRITE, first, bytes, hedges, attempt), () -> true)
+        .run()
+        .thenApply(
+            winner -> {
+              tries.remove(winner);
+              tries.forEach(this::deleteAfter);
+              return winner;
+            });
+  }
+
+  private void deleteAfter(String key, CompletableFuture<?> put) {
+    Futures.logFailure(
+        put.handleAsync((_, _) -> List.of(key), loop).thenCompose(this::delete), "Deleting " + key);
   }
 
   /**
@@ -383,20 +430,18 @@ public final class Storage {
 
   private Attempts<PutResult> writing(
       String key, long bytes, Supplier<CompletableFuture<PutResult>> put, BooleanSupplier landed) {
-    Attempts<PutResult> attempts =
-        transfer(
-            Verb.WRITE,
-            key,
-            bytes,
-            () ->
-                put.get()
-                    .thenApply(
-                        result -> {
-                          if (result instanceof PutResult.Unknown unknown) {
-                            throw unknown.asFailure();
-                          }
-                          return result;
-                        }));
+    return followed(
+        key, transfer(Verb.WRITE, key, bytes, () -> put.get().thenApply(Storage::known)), landed);
+  }
+
+  private static PutResult known(PutResult result) {
+    if (result instanceof PutResult.Unknown unknown) {
+      throw unknown.asFailure();
+    }
+    return result;
+  }
+
+  private <T> Attempts<T> followed(String key, Attempts<T> attempts, BooleanSupplier landed) {
     Runnable overdue = stuckPuts.follow(key, attempts.result(), landed);
     return attempts.whenSlow(
         () -> {

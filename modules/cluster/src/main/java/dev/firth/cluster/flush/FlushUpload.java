@@ -146,24 +146,32 @@ final class FlushUpload {
   }
 
   private CompletableFuture<Entries> upload(List<EncodedFile> files, Runnable afterEach) {
-    List<String> keys =
-        files.stream()
-            .map(_ -> DataKey.fresh(table.dataPrefix(), context.loop(), incarnation, false))
-            .toList();
-    List<String> uris = keys.stream().map(context.storage()::uri).toList();
-
-    CompletableFuture<Entries> entries = context.loop().compute(() -> entries(spec, files, uris));
-    CompletableFuture<Void> stored =
-        Futures.each(
+    List<String> keys = files.stream().map(_ -> freshKey()).toList();
+    CompletableFuture<Entries> entries = describe(files, keys);
+    CompletableFuture<List<String>> stored =
+        Futures.map(
             IntStream.range(0, files.size()).boxed().toList(),
             i -> put(keys.get(i), files.get(i)).whenComplete((_, _) -> afterEach.run()));
-    return Futures.both(stored, entries, (_, _) -> entries);
+    return Futures.both(
+        stored, entries, (landed, _) -> landed.equals(keys) ? entries : describe(files, landed));
   }
 
-  private CompletableFuture<Void> put(String key, EncodedFile file) {
+  private CompletableFuture<Entries> describe(List<EncodedFile> files, List<String> keys) {
+    List<String> uris = keys.stream().map(context.storage()::uri).toList();
+    return context.loop().compute(() -> entries(spec, files, uris));
+  }
+
+  private String freshKey() {
+    return DataKey.fresh(table.dataPrefix(), context.loop(), incarnation, false);
+  }
+
+  private CompletableFuture<String> put(String key, EncodedFile file) {
     context.counters().add(Counters.Name.FLUSHED_FILES, 1);
     context.counters().add(Counters.Name.FLUSHED_BYTES, file.size());
-    return context.storage().put(key, file.bytes()).whenComplete((_, _) -> file.bytes().release());
+    return context
+        .storage()
+        .putUnderAny(key, this::freshKey, file.bytes())
+        .whenComplete((_, _) -> file.bytes().release());
   }
 
   private static Entries entries(PartitionSpec spec, List<EncodedFile> files, List<String> uris) {

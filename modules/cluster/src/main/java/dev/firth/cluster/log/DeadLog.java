@@ -411,7 +411,7 @@ public final class DeadLog {
   }
 
   private CompletableFuture<Void> keepCopy(long slot, DamagedException damage) {
-    return SegmentTrailer.readCopy(storage, Segment.key(incarnation, slot + 1), slot)
+    return SegmentTrailer.readCopy(storage, incarnation, slot)
         .thenAccept(parts -> keepDamaged(slot, parts, damage));
   }
 

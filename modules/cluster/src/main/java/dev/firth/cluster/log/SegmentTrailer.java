@@ -66,12 +66,40 @@ final class SegmentTrailer {
     return endingAt(storage, key, 0).thenApply(trailer -> decode(slot, trailer));
   }
 
-  /** As {@link #read}, from the copy in the segment that follows the slot. */
+  /** As {@link #read}, from the copy in the next segment that is no filler. */
   static CompletableFuture<Optional<List<Part>>> readCopy(
-      Storage storage, String nextKey, long slot) {
-    return endingAt(storage, nextKey, 0)
-        .thenCompose(own -> endingAt(storage, nextKey, own.length))
-        .thenApply(trailer -> decode(slot, trailer));
+      Storage storage, String incarnation, long slot) {
+    return copyIn(storage, incarnation, slot + 1)
+        .thenApply(
+            copy ->
+                // A copy of an earlier slot's trailer shows that this slot held a filler.
+                isSound(copy) && slotOf(copy) < slot ? Optional.of(List.of()) : decode(slot, copy));
+  }
+
+  private static CompletableFuture<byte[]> copyIn(Storage storage, String incarnation, long slot) {
+    String key = Segment.key(incarnation, slot);
+    return endingAt(storage, key, 0)
+        .thenCompose(
+            own -> {
+              if (isSound(own) && slotOf(own) != slot) {
+                // A segment under the wrong key says nothing about the slots before that key.
+                return CompletableFuture.completedFuture(new byte[0]);
+              }
+              boolean filler = isSound(own) && own.length == END_BYTES;
+              return filler
+                  ? copyIn(storage, incarnation, slot + 1)
+                  : endingAt(storage, key, own.length);
+            });
+  }
+
+  private static boolean isSound(byte[] trailer) {
+    ByteBuffer in = ByteBuffer.wrap(trailer);
+    int checksumAt = trailer.length - Integer.BYTES;
+    return trailer.length >= END_BYTES && in.getInt(checksumAt) == Crc.of(in.slice(0, checksumAt));
+  }
+
+  private static long slotOf(byte[] trailer) {
+    return ByteBuffer.wrap(trailer).getLong(trailer.length - END_BYTES);
   }
 
   /** What claims to be a trailer that ends so many bytes before its object does. */
@@ -100,10 +128,7 @@ final class SegmentTrailer {
    */
   private static Optional<List<Part>> decode(long slot, byte[] trailer) {
     ByteBuffer in = ByteBuffer.wrap(trailer);
-    int checksumAt = trailer.length - Integer.BYTES;
-    if (trailer.length <= END_BYTES
-        || in.getInt(checksumAt) != Crc.of(in.slice(0, checksumAt))
-        || in.getLong(trailer.length - END_BYTES) != slot) {
+    if (!isSound(trailer) || slotOf(trailer) != slot) {
       return Optional.empty();
     }
     List<Part> parts = new ArrayList<>();

@@ -141,6 +141,55 @@ class LogTest {
   }
 
   @Test
+  void writesSkipASlotThatWasSlowToAnswer() {
+    long filled = writePastAFiller();
+
+    DeadLog.Sealed sealed = loop.await(heir().seal(0, 0));
+
+    assertThat(sealed.parts())
+        .hasSameSizeAs(answers)
+        .extracting(Part::slot)
+        .contains(filled - 1, filled + 1)
+        .doesNotContain(filled);
+  }
+
+  @Test
+  void theSegmentAfterAFillerDescribesTheOneBeforeIt() {
+    long filled = writePastAFiller();
+    loop.await(context.storage().delete(List.of(key(filled - 1))));
+
+    assertThat(loop.await(heir().seal(0, log.position())).parts())
+        .filteredOn(Part::isUnreadable)
+        .extracting(Part::slot)
+        .containsExactly(filled - 1);
+  }
+
+  @Test
+  void aLostFillerStopsNothing() {
+    long filled = writePastAFiller();
+    loop.await(context.storage().delete(List.of(key(filled))));
+
+    assertThat(loop.await(heir().seal(0, log.position())).parts())
+        .hasSameSizeAs(answers)
+        .noneMatch(Part::isUnreadable);
+  }
+
+  /** Two slow puts make the log look ahead, where one more slot is slow. */
+  private long writePastAFiller() {
+    long slow = 40;
+    store.hold(key(1), key(3), key(slow));
+    for (int i = 0; i < 5; i++) {
+      write(10);
+    }
+    loop.advance(2_000);
+    store.release();
+    while (log.position() <= slow + 1) {
+      write(10);
+    }
+    return slow;
+  }
+
+  @Test
   void aMissingSegmentThatNothingDescribesIsNeverSkipped() {
     write(10);
     write(10);

@@ -252,7 +252,9 @@ final class Trial {
     }
     buckets.addAll(own);
     tables.put(name, own);
-    poll(name);
+    if (plan.workload().polled()) {
+      poll(name);
+    }
   }
 
   private void poll(TableName name) {

@@ -8,8 +8,13 @@ import java.util.stream.IntStream;
  * What the clients write, in real figures.
  *
  * @param processes how many processes the clients share. Those of one learn routes together.
+ * @param polled whether a reader keeps loading each table
  */
-record Workload(int clients, int processes, List<Table> tables) {
+record Workload(int clients, int processes, List<Table> tables, boolean polled) {
+  Workload(int clients, int processes, List<Table> tables) {
+    this(clients, processes, tables, true);
+  }
+
   /**
    * One table's stream of writes.
    *

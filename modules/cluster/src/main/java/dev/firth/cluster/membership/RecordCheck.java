@@ -1,0 +1,65 @@
+package dev.firth.cluster.membership;
+
+import dev.firth.cluster.Context;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Ends an incarnation whose own record lies on a slow part of the store. Every acknowledgement and
+ * flush waits for a read of that record, and heirs cannot freeze it, as their swaps are just as
+ * slow and lose to the heartbeats. The next incarnation has another key.
+ */
+final class RecordCheck {
+
+  private final Context context;
+  private final Heartbeat heartbeat;
+  private long reviewedBeatMs;
+
+  RecordCheck(Context context, Heartbeat heartbeat) {
+    this.context = context;
+    this.heartbeat = heartbeat;
+  }
+
+  /** It looks only once a slow heartbeat has landed, by when a passing stall is over. */
+  void review() {
+    if (heartbeat.lastTookMs() > Timing.LATE_MS && heartbeat.provenMs() != reviewedBeatMs) {
+      reviewedBeatMs = heartbeat.provenMs();
+      compareWithOtherKeys();
+    }
+  }
+
+  private void compareWithOtherKeys() {
+    List<CompletableFuture<Boolean>> own = read(context.self()::id);
+    List<CompletableFuture<Boolean>> others = read(context.loop()::nonce);
+    // The gap between the two deadlines keeps a store that is slow throughout from passing.
+    context
+        .life()
+        .after(
+            Timing.BEAT_MS,
+            () -> {
+              if (2 * answered(others) > others.size()) {
+                context.life().after(Timing.LATE_MS - Timing.BEAT_MS, () -> endUnlessAnswered(own));
+              }
+            });
+  }
+
+  private void endUnlessAnswered(List<CompletableFuture<Boolean>> own) {
+    if (answered(own) == 0) {
+      context.life().end("the store is slow on its record's key, and not on others");
+    }
+  }
+
+  private List<CompletableFuture<Boolean>> read(Supplier<String> ids) {
+    return Stream.generate(ids)
+        .limit(Timing.TRIAL_READS + 1)
+        .map(id -> heartbeat.reads(NodeRecord.key(id)))
+        .toList();
+  }
+
+  /** A refusal is an answer too: it shows other trouble than slowness. */
+  private static long answered(List<CompletableFuture<Boolean>> reads) {
+    return reads.stream().filter(CompletableFuture::isDone).count();
+  }
+}

@@ -1,0 +1,90 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Story.FOREVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Stream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Some of the store's keys answer slowly, as when one of its machines is overloaded. */
+class SlowKeysStoriesTest {
+  @Stories
+  void aLogGetsRoundItsSlowSlots(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = slowAnEighthOfAllSlots(story);
+
+    for (int i = 0; i < 60; i++) {
+      long sentMs = story.world.nowMs();
+      story.write(stream);
+      assertThat(story.world.nowMs() - sentMs).isLessThan(500);
+    }
+    story.end();
+  }
+
+  @Stories
+  void aLogWithFillersIsSealedLikeAnyOther(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = slowAnEighthOfAllSlots(story);
+
+    for (int i = 1; i <= 2; i++) {
+      story.faults.pause(story.owner(0), 4_000);
+      story.writeFor(List.of(stream), 20_000);
+      assertThat(story.count("a seal fills a hole")).isGreaterThanOrEqualTo(i);
+    }
+    story.faults.drain(story.owner(0), FOREVER);
+    story.writeFor(List.of(stream), 5_000);
+    story.end();
+  }
+
+  @Stories
+  void aNodeLeavesARecordThatIsSlow(long seed) {
+    Story story = new Story(seed, 1);
+    story.write(story.stream(0));
+    String record = NodeRecord.key(story.incarnation(0));
+    TimedWriters writers = new TimedWriters(story, 1);
+
+    slow(story, record::equals);
+    story.world.run(30_000);
+
+    assertThat(writers.stop().longestWaitMs).isLessThan(15_000);
+    story.end();
+  }
+
+  @Stories
+  void aSlowDataFileIsPutUnderAnotherName(long seed) {
+    Story story = new Story(seed, 1);
+    List<String> files = new ArrayList<>();
+    story.faults.hold(
+        request ->
+            Step.of(request) == Step.DATA
+                && files.add(request.key())
+                && request.key().equals(files.getFirst()),
+        FOREVER);
+
+    Write write = story.write(story.stream(0));
+    story.world.run(4_000);
+
+    assertThat(write.visible()).isTrue();
+    story.faults.heal();
+    story.until(() -> story.rig.store().peek(files.getFirst()) != null);
+    story.world.run(1_000);
+    assertThat(story.rig.store().peek(files.getFirst())).as("the slow copy").isNull();
+    story.end();
+  }
+
+  private static Stream slowAnEighthOfAllSlots(Story story) {
+    Stream stream = story.stream(0);
+    slow(story, key -> key.startsWith("logs/") && (key.hashCode() * 0x9E3779B1) >>> 29 == 0);
+    story.writeFor(List.of(stream), 12_000);
+    return stream;
+  }
+
+  private static void slow(Story story, Predicate<String> keys) {
+    story.faults.delay(request -> keys.test(request.key()), 1_400, 2_400, FOREVER);
+  }
+}
