@@ -77,6 +77,19 @@ class SlowKeysStoriesTest {
     story.end();
   }
 
+  @Stories
+  void aTableWhoseManifestsAreSlowGoesOnTakingWrites(long seed) {
+    Story story = new Story(seed, 1);
+    slow(story, key -> key.contains("/meta/"));
+    story.writeFor(story.stream(0), 10_000);
+
+    TimedWriters writers = new TimedWriters(story, 1);
+    story.world.run(20_000);
+
+    assertThat(writers.stop().longestWaitMs).isLessThan(1_000);
+    story.end();
+  }
+
   private static Stream slowAnEighthOfAllSlots(Story story) {
     Stream stream = story.stream(0);
     slow(story, key -> key.startsWith("logs/") && (key.hashCode() * 0x9E3779B1) >>> 29 == 0);

@@ -91,6 +91,7 @@ public final class Directory {
             health,
             records,
             read -> tables.find(read.table()).thenCompose(table -> adopt(table, read)));
+    news.listen(change -> wanted.endPause(new BucketLoad.Key(change.table(), change.bucket())));
   }
 
   /**
@@ -99,18 +100,20 @@ public final class Directory {
    * doubling.
    */
   public CompletableFuture<Read> locate(TableRef table, int bucket) {
-    return shared(
-        locating,
-        new BucketLoad.Key(table, bucket),
-        () ->
-            Futures.both(
-                tables.find(table),
-                // Whoever names a bucket that is new here has seen the head after its doubling.
-                tables.cached(table) instanceof KnownTable cached && bucket >= cached.buckets()
-                    ? records.read(table, bucket)
-                    : records.find(table, bucket),
-                (known, read) ->
-                    adoption.confirm(known, read).thenCompose(sure -> settle(known, sure))));
+    BucketLoad.Key key = new BucketLoad.Key(table, bucket);
+    return wanted
+        .pause(key)
+        .thenCompose(_ -> shared(locating, key, () -> readAndSettle(table, bucket)));
+  }
+
+  private CompletableFuture<Read> readAndSettle(TableRef table, int bucket) {
+    return Futures.both(
+        tables.find(table),
+        // Whoever names a bucket that is new here has seen the head after its doubling.
+        tables.cached(table) instanceof KnownTable cached && bucket >= cached.buckets()
+            ? records.read(table, bucket)
+            : records.find(table, bucket),
+        (known, read) -> adoption.confirm(known, read).thenCompose(sure -> settle(known, sure)));
   }
 
   /** How many buckets are being located now. */
@@ -263,10 +266,9 @@ public final class Directory {
   private boolean noteIfSuspect(Member owner, Read read) {
     boolean suspect = health.suspect(owner);
     if (suspect) {
-      wanted.add(owner, read.table());
-      soughtOfSuspects
-          .computeIfAbsent(owner, _ -> new LinkedHashSet<>())
-          .add(new BucketLoad.Key(read.table(), read.bucket()));
+      BucketLoad.Key key = new BucketLoad.Key(read.table(), read.bucket());
+      wanted.add(owner, key);
+      soughtOfSuspects.computeIfAbsent(owner, _ -> new LinkedHashSet<>()).add(key);
     }
     return suspect;
   }

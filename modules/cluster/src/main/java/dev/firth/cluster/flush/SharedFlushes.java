@@ -128,6 +128,11 @@ public final class SharedFlushes {
             });
   }
 
+  /** Takes note that this node has committed a table's rows from a dead node's log. */
+  public void rescued() {
+    backlog.rescued();
+  }
+
   /** Fails if no node can write the table's files. */
   public void requireWritable(TableRef table) {
     if (backlog.unwritable().contains(table)) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Health;
 import dev.firth.runtime.Futures;
@@ -54,6 +55,9 @@ public final class UnwritableTables {
   /** A table about which nobody has asked for so long is no longer this node's concern. */
   private static final long FORGET_MS = 30_000;
 
+  /** For so long after a trial has landed late, the next is expected to land too. */
+  private static final long SLOW_FOR_MS = 10_000;
+
   /** When the whole store is slow, every table has an overdue put. */
   private static final int MOST_INQUIRIES = 8;
 
@@ -74,6 +78,10 @@ public final class UnwritableTables {
   private final Map<String, Unwritable> unwritable = new LinkedHashMap<>();
 
   private final Map<String, CompletableFuture<Boolean>> inquiries = new HashMap<>();
+
+  /** By prefix, when a trial last landed late. The store is slow there, but does take files. */
+  private final Map<String, Long> landedLateMs = new HashMap<>();
+
   private @Nullable Health health;
 
   UnwritableTables(Context context) {
@@ -127,6 +135,7 @@ public final class UnwritableTables {
 
   /** Looks into the puts that are overdue. */
   void review() {
+    landedLateMs.values().removeIf(ms -> context.loop().nowMs() - ms > SLOW_FOR_MS);
     for (String key : puts.overdueFor(OVERDUE_MS, AREA)) {
       if (inquiries.size() < MOST_INQUIRIES) {
         var _ = othersDoBetter(key.substring(0, key.lastIndexOf('/') + 1));
@@ -143,6 +152,7 @@ public final class UnwritableTables {
         .thenCompose(
             here -> {
               if (here
+                  || landedLateMs.containsKey(prefixOf(folder))
                   || context.storage().lossy()
                   || !(health instanceof Health judge)
                   || !judge.inTouch()) {
@@ -231,11 +241,18 @@ public final class UnwritableTables {
    */
   private CompletableFuture<Boolean> put(String folder, int tries) {
     String key = DataKey.fresh(folder, context.loop(), context.self().id(), false);
+    long sentMs = context.loop().nowMs();
     return context
         .storage()
         .takes(key)
         .thenCompose(
-            landed -> landed || tries == 1 ? completedFuture(landed) : put(folder, tries - 1));
+            landed -> {
+              long tookMs = context.loop().nowMs() - sentMs;
+              if (landed && tookMs > TRIAL_MS && tookMs < FlowLimits.DEBT_MS) {
+                landedLateMs.put(prefixOf(folder), context.loop().nowMs());
+              }
+              return landed || tries == 1 ? completedFuture(landed) : put(folder, tries - 1);
+            });
   }
 
   private static String prefixOf(String folder) {

@@ -86,6 +86,11 @@ final class Rescue {
                 flushes.isEmpty()
                     ? completedFuture(begun.head())
                     : offer(head, log, flushes, records)
+                        .thenApply(
+                            next -> {
+                              shared.rescued();
+                              return next;
+                            })
                         .thenCompose(next -> finish(log, parts, begin(log, next, parts), records)));
   }
 

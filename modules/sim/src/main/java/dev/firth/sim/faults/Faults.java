@@ -9,6 +9,7 @@ import dev.firth.sim.world.Request;
 import dev.firth.sim.world.SimStore;
 import dev.firth.sim.world.World;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -204,13 +205,18 @@ public final class Faults {
         });
   }
 
+  /** A data file's hedge has a new key. */
+  private static boolean isSameFile(Request one, Request other) {
+    return Step.of(one) == Step.DATA && Arrays.equals(one.body(), other.body());
+  }
+
   private void spring(Exchange exchange, Host host, Mishap mishap, long ms) {
     Request request = exchange.request();
     Predicate<Request> retries =
         other ->
             other.from() == host
                 && other.verb() == request.verb()
-                && other.key().equals(request.key());
+                && (other.key().equals(request.key()) || isSameFile(other, request));
     switch (mishap) {
       case LOST_REPLY -> exchange.deliverAndLoseReply();
       case REFUSED -> exchange.failAfter(100);
