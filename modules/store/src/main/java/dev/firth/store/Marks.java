@@ -48,10 +48,15 @@ public final class Marks {
 
   /** Answers with the counter that the mark has then reached, which may be a higher one. */
   public CompletableFuture<Long> raise(Mark from, long counter) {
+    return raised(from, counter).thenApply(Mark::counter);
+  }
+
+  /** As {@link #raise}, but it answers with the mark, from which the next raise needs no read. */
+  public CompletableFuture<Mark> raised(Mark from, long counter) {
     if (from.counter() >= counter) {
-      return completedFuture(from.counter());
+      return completedFuture(from);
     }
-    return tryToRaise(from, counter).thenCompose(next -> raise(next, counter));
+    return tryToRaise(from, counter).thenCompose(next -> raised(next, counter));
   }
 
   /** Answers with the mark as it then is, which another process may have moved first. */

@@ -86,8 +86,8 @@ public final class Storage {
     this.store = store;
     this.smallHedges = new Hedges(64);
     this.largeHedges = new Hedges(3);
-    this.renamedHedges = new Hedges(16);
     this.losses = new Losses(loop, knownLossy);
+    this.renamedHedges = new Hedges(16, smallHedges);
     this.damage = new Damage(loop);
     this.stuckPuts = new StuckPuts(loop);
     this.marks = new Marks(loop, this);

@@ -1,6 +1,7 @@
 package dev.firth.cluster.membership;
 
 import dev.firth.cluster.Context;
+import dev.firth.runtime.Timing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -12,6 +13,9 @@ import java.util.stream.Stream;
  * slow and lose to the heartbeats. The next incarnation has another key.
  */
 final class RecordCheck {
+
+  /** Of its own key, and of others. So many are not all lost by chance. */
+  private static final int READS = 5;
 
   private final Context context;
   private final Heartbeat heartbeat;
@@ -53,7 +57,7 @@ final class RecordCheck {
 
   private List<CompletableFuture<Boolean>> read(Supplier<String> ids) {
     return Stream.generate(ids)
-        .limit(Timing.TRIAL_READS + 1)
+        .limit(READS)
         .map(id -> heartbeat.reads(NodeRecord.key(id)))
         .toList();
   }
