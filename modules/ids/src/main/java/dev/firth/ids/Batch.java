@@ -5,6 +5,7 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,6 +133,27 @@ final class Batch {
       }
     }
     return null;
+  }
+
+  DigestTable toDigestTable() {
+    if (IntStream.range(0, size)
+        .allMatch(entry -> IdKey.numbered(entries[entry * STRIDE + HIGH]))) {
+      return DigestTable.EMPTY;
+    }
+    int[] starts =
+        Arrays.stream(order())
+            .filter(at -> !IdKey.numbered(entries[at + HIGH]) && kind(at) == Digest.Kind.XXH64)
+            .toArray();
+    return new DigestTable(
+        column(starts, HIGH),
+        column(starts, LOW),
+        column(starts, XXH64),
+        Arrays.stream(starts).map(this::schemaId).toArray(),
+        buckets);
+  }
+
+  private long[] column(int[] starts, int field) {
+    return Arrays.stream(starts).mapToLong(at -> entries[at + field]).toArray();
   }
 
   private int schemaId(int at) {

@@ -16,7 +16,7 @@ final class Inheritance {
   private final Loop loop;
   private final PackReader reader;
   private final Memory memory;
-  private final List<Batch> home;
+  private final RecentWrites home;
   private List<IdSnapshot.Details> unread;
   private Sighting.@Nullable Pending reading;
 
@@ -25,7 +25,7 @@ final class Inheritance {
       PackReader reader,
       Memory memory,
       List<IdSnapshot.Details> named,
-      List<Batch> home) {
+      RecentWrites home) {
     this.loop = loop;
     this.reader = reader;
     this.memory = memory;

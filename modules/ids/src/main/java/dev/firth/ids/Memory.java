@@ -8,22 +8,24 @@ import java.util.SequencedSet;
 
 /**
  * Keeps a node's IDs within their budget. Cached blocks go first, then the details of recent
- * writes, and last the filters, because a new ID without its filter costs a trip to the store.
- * Directories, and IDs that are not yet stored, count but cannot go.
+ * writes, then their digests, and last the filters, because a new ID without its filter costs a
+ * trip to the store. Directories, and IDs that are not yet stored, count but cannot go.
  */
 final class Memory {
   static final long RECENT_MS = 60_000;
 
-  private record Remembered(List<Batch> home, Batch batch, long sinceMs) {}
+  private record Remembered<T>(RecentWrites home, T writes, long sinceMs) {}
 
   private final long budget;
   private final Ceilings ceilings;
   private final SequencedSet<Block> withData = new LinkedHashSet<>();
   private final SequencedSet<Block> withFilter = new LinkedHashSet<>();
-  private final Queue<Remembered> recent = new ArrayDeque<>();
+  private final Queue<Remembered<Batch>> recent = new ArrayDeque<>();
+  private final Queue<Remembered<DigestTable>> digests = new ArrayDeque<>();
   private long dataBytes;
   private long filterBytes;
   private long recentBytes;
+  private long digestBytes;
   private long pinnedBytes;
   private long inheritingBytes;
 
@@ -37,7 +39,7 @@ final class Memory {
   }
 
   long used() {
-    return dataBytes + filterBytes + recentBytes + pinnedBytes + ceilings.bytes();
+    return dataBytes + filterBytes + recentBytes + digestBytes + pinnedBytes + ceilings.bytes();
   }
 
   /** The input that a merge holds at once. */
@@ -57,7 +59,7 @@ final class Memory {
 
   /** Pins room for a filter that is about to be read, unless it would push out other filters. */
   boolean reserve(int bytes) {
-    boolean fits = used() - dataBytes - recentBytes + bytes <= budget;
+    boolean fits = used() - dataBytes - recentBytes - digestBytes + bytes <= budget;
     if (fits) {
       pin(bytes);
     }
@@ -108,9 +110,9 @@ final class Memory {
   }
 
   /** Keeps a stored batch in a bucket's list for a while. */
-  void remember(List<Batch> home, Batch batch, long nowMs) {
-    home.add(batch);
-    recent.add(new Remembered(home, batch, nowMs));
+  void remember(RecentWrites home, Batch batch, long nowMs) {
+    home.batches().add(batch);
+    recent.add(new Remembered<>(home, batch, nowMs));
     recentBytes += batch.bytes();
   }
 
@@ -118,11 +120,18 @@ final class Memory {
     while (!recent.isEmpty() && nowMs - recent.element().sinceMs() > RECENT_MS) {
       forget();
     }
+    while (!digests.isEmpty() && nowMs - digests.element().sinceMs() > RECENT_MS) {
+      forgetDigests();
+    }
     while (dataBytes > budget / 4 || (used() > budget && dataBytes > budget / 16)) {
       evictData(withData.getFirst());
     }
     while (used() > budget && recentBytes > budget / 8) {
+      keepDigestsOf(recent.element());
       forget();
+    }
+    while (used() > budget && !digests.isEmpty()) {
+      forgetDigests();
     }
     while (used() > budget && filterBytes > 0) {
       evictFilter(withFilter.getFirst());
@@ -133,9 +142,24 @@ final class Memory {
   }
 
   private void forget() {
-    Remembered oldest = recent.remove();
-    oldest.home().remove(oldest.batch());
-    recentBytes -= oldest.batch().bytes();
+    Remembered<Batch> oldest = recent.remove();
+    oldest.home().batches().remove(oldest.writes());
+    recentBytes -= oldest.writes().bytes();
+  }
+
+  private void keepDigestsOf(Remembered<Batch> evicted) {
+    DigestTable table = evicted.writes().toDigestTable();
+    if (!table.isEmpty()) {
+      evicted.home().digestTables().add(table);
+      digests.add(new Remembered<>(evicted.home(), table, evicted.sinceMs()));
+      digestBytes += table.bytes();
+    }
+  }
+
+  private void forgetDigests() {
+    Remembered<DigestTable> oldest = digests.remove();
+    oldest.home().digestTables().remove(oldest.writes());
+    digestBytes -= oldest.writes().bytes();
   }
 
   private void evictData(Block block) {

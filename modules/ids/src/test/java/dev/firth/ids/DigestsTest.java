@@ -39,6 +39,27 @@ class DigestsTest {
   }
 
   @Test
+  void freeFormIdsKeepTheirDigestsInMemoryWhenTheirDetailsDoNotFit() {
+    long budget = 2 << 20;
+    Rig rig = new Rig(1, 1, budget);
+    int writes = 40_000;
+    for (int n = 0; n < writes; n++) {
+      rig.write(0, "order-" + n, hash(0, n));
+      if (n % 2_000 == 1_999) {
+        rig.checkpoint();
+      }
+    }
+    rig.store.reads = 0;
+
+    for (int n = 0; n < writes / 2; n++) {
+      assertThat(rig.buckets.getFirst().recall("order-" + n)).isEqualTo(old(hash(0, n)));
+    }
+
+    assertThat(rig.store.reads).isZero();
+    assertThat(rig.ids.usedBytes()).isLessThanOrEqualTo(budget);
+  }
+
+  @Test
   void anIdThatWasStoredWithoutADigestHasNone() {
     Rig rig = new Rig(1, 1, ROOMY);
     rig.write(0, "robot:1", 5);
