@@ -135,21 +135,20 @@ final class Batch {
     return null;
   }
 
+  /** It has only the writes in the last one's schema, which are nearly always all. */
   DigestTable toDigestTable() {
     if (IntStream.range(0, size)
         .allMatch(entry -> IdKey.numbered(entries[entry * STRIDE + HIGH]))) {
       return DigestTable.EMPTY;
     }
+    int schemaId = schemaId((size - 1) * STRIDE);
     int[] starts =
         Arrays.stream(order())
             .filter(at -> !IdKey.numbered(entries[at + HIGH]) && kind(at) == Digest.Kind.XXH64)
+            .filter(at -> schemaId(at) == schemaId)
             .toArray();
     return new DigestTable(
-        column(starts, HIGH),
-        column(starts, LOW),
-        column(starts, XXH64),
-        Arrays.stream(starts).map(this::schemaId).toArray(),
-        buckets);
+        column(starts, HIGH), column(starts, LOW), column(starts, XXH64), schemaId, buckets);
   }
 
   private long[] column(int[] starts, int field) {

@@ -9,21 +9,23 @@ import org.jspecify.annotations.Nullable;
  * cost a read of every run. A numbered writer's digests lie together there, and are left out.
  */
 final class DigestTable {
-  static final DigestTable EMPTY =
-      new DigestTable(new long[0], new long[0], new long[0], new int[0], 0);
+  static final DigestTable EMPTY = new DigestTable(new long[0], new long[0], new long[0], 0, 0);
 
   private final long[] highs;
   private final long[] lows;
   private final long[] digests;
-  private final int[] schemaIds;
+  private final int schemaId;
   private final int buckets;
 
-  /** The arrays are parallel, in order of {@code highs}. All digests are XXH64. */
-  DigestTable(long[] highs, long[] lows, long[] digests, int[] schemaIds, int buckets) {
+  /**
+   * The arrays are parallel, in order of {@code highs}. All digests are XXH64, of rows in one
+   * schema.
+   */
+  DigestTable(long[] highs, long[] lows, long[] digests, int schemaId, int buckets) {
     this.highs = highs;
     this.lows = lows;
     this.digests = digests;
-    this.schemaIds = schemaIds;
+    this.schemaId = schemaId;
     this.buckets = buckets;
   }
 
@@ -31,7 +33,7 @@ final class DigestTable {
   @Nullable Digest find(IdKey key) {
     int at = Arrays.binarySearch(highs, key.high());
     return at >= 0 && lows[at] == key.low()
-        ? new Digest(schemaIds[at], Digest.Kind.XXH64, digests[at], buckets)
+        ? new Digest(schemaId, Digest.Kind.XXH64, digests[at], buckets)
         : null;
   }
 
@@ -40,6 +42,6 @@ final class DigestTable {
   }
 
   long bytes() {
-    return 96 + (3L * Long.BYTES + Integer.BYTES) * highs.length;
+    return 96 + 3L * Long.BYTES * highs.length;
   }
 }

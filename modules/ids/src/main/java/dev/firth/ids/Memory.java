@@ -14,6 +14,9 @@ import java.util.SequencedSet;
 final class Memory {
   static final long RECENT_MS = 60_000;
 
+  /** Longer, so that repeats which a backlog has delayed do not turn to the store and add to it. */
+  private static final long DIGESTS_MS = 2 * RECENT_MS;
+
   private record Remembered<T>(RecentWrites home, T writes, long sinceMs) {}
 
   private final long budget;
@@ -120,7 +123,7 @@ final class Memory {
     while (!recent.isEmpty() && nowMs - recent.element().sinceMs() > RECENT_MS) {
       forget();
     }
-    while (!digests.isEmpty() && nowMs - digests.element().sinceMs() > RECENT_MS) {
+    while (!digests.isEmpty() && nowMs - digests.element().sinceMs() > DIGESTS_MS) {
       forgetDigests();
     }
     while (dataBytes > budget / 4 || (used() > budget && dataBytes > budget / 16)) {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What {@link Memory} keeps of one bucket's stored writes of the last minute. */
+/** What {@link Memory} keeps of one bucket's latest stored writes. */
 record RecentWrites(List<Batch> batches, List<DigestTable> digestTables) {
   RecentWrites() {
     this(new ArrayList<>(), new ArrayList<>());

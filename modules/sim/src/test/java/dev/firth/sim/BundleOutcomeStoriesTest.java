@@ -190,7 +190,8 @@ final class BundleOutcomeStoriesTest {
     story.faults.cutFromStore(BundleOutcomeStoriesTest::isVerdict, true, FOREVER);
     story.until(() -> store(story).peek(key) != null);
     story.faults.heal();
-    story.faults.corrupt(key, FOREVER);
+    // A flip in the name of the checksum's field would leave a record that is read unchecked.
+    story.faults.corrupt(key, 20, FOREVER);
 
     story.world.run(A_WHILE_MS);
 

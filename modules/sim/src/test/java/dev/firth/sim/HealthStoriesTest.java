@@ -181,7 +181,7 @@ class HealthStoriesTest {
     story.faults.cutFromStore(DATA_PUT.and(request -> request.from() == poor), false, FOREVER);
     story.writeFor(stream, 3_000);
     story.until(() -> incarnations(poor) == 2 && poor.node().status().ready());
-    List<Stream> fresh = IntStream.range(0, 8).mapToObj(i -> story.another("t" + i)).toList();
+    List<Stream> fresh = IntStream.range(0, 24).mapToObj(i -> story.another("t" + i)).toList();
     writeFor(story, fresh, 10_000);
     assertThat(incarnations(poor) > 2 || !poor.node().status().ready()).isTrue();
     assertThat(story.rig.ledger().deadlines().slowestVisibleMs()).isLessThan(8_000);

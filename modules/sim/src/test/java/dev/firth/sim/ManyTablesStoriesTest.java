@@ -3,6 +3,7 @@ package dev.firth.sim;
 import static dev.firth.sim.Story.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Admin;
@@ -14,17 +15,21 @@ import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node inherits more tables than it recovers at a time. */
 class ManyTablesStoriesTest {
   private static final int TABLES = 800;
+  private static final int WANTED = 3;
 
-  private final Story story = new Story(1, 1);
+  private Story story;
   private final List<Request> requests = new ArrayList<>();
 
-  @Test
-  void aWaitingWritePassesTheOtherTablesWhichShareTheirRequests() {
+  @ParameterizedTest
+  @ValueSource(longs = 1)
+  void waitingWritesPassTheOtherTablesWhichShareTheirRequests(long seed) {
+    story = new Story(seed, 1);
     Host owner = leaveOneNode();
     List<Stream> streams = createTables();
     List<Write> earlier = streams.stream().map(story::send).toList();
@@ -35,10 +40,16 @@ class ManyTablesStoriesTest {
     story.rig.store().intercept(exchange -> !requests.add(exchange.request()));
 
     story.faults.crash(owner, FOREVER);
-    story.write(streams.get(TABLES / 2).via(heir.name()));
+    List<Stream> wanted = streams.subList(0, WANTED);
+    wanted.forEach(stream -> story.send(stream.via(heir.name())));
 
-    assertThat(count(Step.CLAIM)).as("buckets handed on before the write").isLessThan(TABLES / 8);
-    story.until(() -> !requests.isEmpty() && Step.of(requests.getLast()) == Step.RETIRE);
+    story.world.run(6_000);
+    List<String> claims =
+        requests.stream().filter(r -> Step.of(r) == Step.CLAIM).map(Request::key).toList();
+    for (int i = 0; i < WANTED; i++) {
+      String record = BucketRecords.key(story.load(Admin.name("t" + i)).ref(), 0);
+      assertThat(claims.indexOf(record)).as("buckets handed on before it").isBetween(0, TABLES / 8);
+    }
     assertThat(count(Step.CLAIM)).isGreaterThanOrEqualTo(TABLES);
     assertThat(count(Step.IDS)).as("packs of write IDs").isLessThan(TABLES / 8);
     assertThat(requests)
