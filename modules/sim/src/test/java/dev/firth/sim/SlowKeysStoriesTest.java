@@ -81,7 +81,7 @@ class SlowKeysStoriesTest {
   void aTableWhoseManifestsAreSlowGoesOnTakingWrites(long seed) {
     Story story = new Story(seed, 1);
     story.faults.delay(request -> request.key().contains("/meta/"), 1_200, 1_400, FOREVER);
-    story.writeFor(story.stream(0), 10_000);
+    story.writeFor(story.stream(0), 20_000);
 
     TimedWriters writers = new TimedWriters(story, 1);
     story.world.run(20_000);
