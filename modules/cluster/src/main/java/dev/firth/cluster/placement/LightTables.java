@@ -198,7 +198,8 @@ final class LightTables {
     boolean settled =
         mayGather(table)
             && !table.known().outline().doubling()
-            && !table.flusher().stuck() && table.respite().isOver()
+            && !table.flusher().stuck()
+            && table.respite().isOver()
             && table.buckets().stream()
                 .allMatch(b -> b.accepting() && nowMs - b.adoptedMs() >= Balancer.LIGHT_MS);
     long peak = peaks.get(table) instanceof Peak p ? Math.max(p.previous, p.current) : 0;
