@@ -80,7 +80,7 @@ class SlowKeysStoriesTest {
   @Stories
   void aTableWhoseManifestsAreSlowGoesOnTakingWrites(long seed) {
     Story story = new Story(seed, 1);
-    story.faults.delay(request -> request.key().contains("/meta/"), 950, 1_000, FOREVER);
+    story.faults.delay(request -> request.key().contains("/meta/"), 1_000, 1_100, FOREVER);
     story.writeFor(story.stream(0), 20_000);
 
     TimedWriters writers = new TimedWriters(story, 1);

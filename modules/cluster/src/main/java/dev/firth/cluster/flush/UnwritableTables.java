@@ -56,7 +56,7 @@ public final class UnwritableTables {
   private static final long FORGET_MS = 30_000;
 
   /** For so long after a trial has landed late, the next is expected to land too. */
-  private static final long SLOW_FOR_MS = 10_000;
+  private static final long SLOW_FOR_MS = Timing.MEMORY_MS;
 
   /** When the whole store is slow, every table has an overdue put. */
   private static final int MOST_INQUIRIES = 8;
