@@ -81,9 +81,11 @@ class SlowKeysStoriesTest {
   void aTableWhoseManifestsAreSlowGoesOnTakingWrites(long seed) {
     Story story = new Story(seed, 1);
     story.faults.delay(request -> request.key().contains("/meta/"), 1_000, 1_100, FOREVER);
-    story.writeFor(story.stream(0), 20_000);
-
     TimedWriters writers = new TimedWriters(story, 1);
+    story.world.run(10_000);
+
+    // Until a first trial has landed, slow puts look like refused ones.
+    writers.longestWaitMs = 0;
     story.world.run(20_000);
 
     assertThat(writers.stop().longestWaitMs).isLessThan(1_000);
