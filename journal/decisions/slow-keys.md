@@ -1,4 +1,4 @@
-# Getting round a slow key: measured, and not built
+# Getting round a slow key
 
 **Problem.** When one store process of eight answers in 2 s, 41 MB/s falls to 11, with a median acknowledgement of 20 s. The scenario `slow-keys` shows the same: an eighth of all keys get 1.4 to 2.4 s more, for a minute.
 
@@ -22,14 +22,14 @@ We changed the simulated fault to act as if a put had a second key, and left the
 
 The second row is the last one without the rule for records, and with 64 segments in flight. Beside the window, that number gained nothing.
 
-## What follows, in order
+## What we first concluded
 
 1. **The window** restores the throughput by itself. It is one line in `LogWriter.delayMs`, and we did not try it against a full link, which is what that delay guards against.
 2. **A node whose own record is on a slow key** took no writes for the whole minute, and kept its buckets. That was a surprise, and is the whole of the p99 above. It should give way once its heartbeats are late while witnesses' are not. A new incarnation has a new key.
 3. **Files under new names.** Data files, manifests and packs are named by nonces, so a hedge can take a new name, and the loser is garbage as any failed put's is. This is what brings rows under 10 s.
 4. **Two keys for each slot,** for the median.
 
-## Two keys for each slot
+## Two keys for each slot: not built
 
 A slot has the keys `<slot>` and `<slot>.b`. The writer puts the first, and the same bytes under the second once that is overdue.
 
@@ -41,3 +41,32 @@ A slot has the keys `<slot>` and `<slot>.b`. The writer puts the first, and the 
 
 The price is that a seal waits for the slower of two keys, so a dead store process blocks twice as many takeovers. On the stand-in, the suffix can be chosen so that the keys lie on different processes. On S3, keys that differ only at their end share a partition, so the second needs another prefix.
 Heads and marks have one key by nature. A table whose head is on the slow process commits slowly whatever is done.
+
+## What we built instead
+
+**Fillers.** A writer knows its future keys. Once two puts have been slow beside quick ones, it reads the next 96 slots, and puts an empty segment in each that takes over 0.7 s.
+Those have landed when the log gets there, and writes skip them. A slot still has one key, so seals, silent logs and trimming are as they were. Only the copy of a lost segment's trailer is now sought beyond any fillers.
+It costs one read for each slot while the trouble lasts, and does not help if only puts are slow.
+
+**A slow record.** After a heartbeat of over 0.7 s, the node reads its own key and five others. If only its own is slow, it rejoins. We first meant to ask witnesses, but they count as unwell while any of their puts is overdue.
+
+**New names** for the hedges of data files. They have a budget of their own, since futile hedges to slow keys use up the common one. With only those 16, a story failed in 6 seeds of 60, so they fall back on the common budget.
+
+The scenario `slow-keys`, in which the slowness begins under load. Each row adds to the one above, and all took 40 or 41 MB/s.
+
+| Step | No record on a slow key, seed 1: median ack, longest, slowest row | A record on one, seeds 0 and 2: longest ack; slowest row |
+|---|---|---|
+| Fillers, with six probes for each segment; rejoining after two slow heartbeats | 0.21 s, 9.8 s, 10.9 s | 24 and 27 s; 17 and 15 s |
+| New names | 0.20 s, 8.6 s, 9.6 s | 25 and 19 s; 17 and 16 s |
+| All 96 probes as soon as puts are overdue; rejoining after one slow heartbeat | 0.20 s, 4.3 s, 9.9 s | 19 and 20 s; 17 and 17 s |
+| The window ignores overtaken segments. **Taken out again.** | 0.20 s, 5.6 s, 9.5 s | 24 and 21 s; 18 and 20 s |
+
+Real nodes, with one process of eight answering in 1.5 to 2.5 s, on a machine with a load average of about 100: three runs took 41 to 43 MB/s, with median acknowledgements of 0.28, 0.31 and 0.32 s.
+**Each still broke the 10 s in a few of its 41 tables,** and at least one the 15 s.
+
+Those runs showed what the scenario lacks: the stand-in keeps all of a table's manifests on one process. Such a table was taken for unwritable at every commit, as its trial puts timed out. A trial that lands late now prevents that for 30 s.
+
+## What is left
+
+- A table whose head or manifests are on the slow process needs 2 to 5 s for each commit, and its readers wait too. Its committers also replace each other to no purpose.
+- Each step of a takeover waits for the slowest of many keys. So a node whose record turns slow under load still costs about 20 s, where it cost the whole of the trouble.
