@@ -21,7 +21,7 @@ The first version also started its timer at 0, and on some simulated nodes never
 
 | Option | Verdict |
 |---|---|
-| Start every table on one node, and spread it under load | Not built. A hot table would start overloaded, and we had no quiet machine on which to measure what that does to `fleet`. It is still the only way to help a table in its first five minutes. |
+| Start every table on one node, and spread it under load | Tried later, and not kept. In one seed of `small-peak` with no warm-up or fault, 250 MB/s were offered at once. It took under 80 for 16 s, and writes waited 34 s. Started spread, it took all from the first second, with waits of 1.1 s. It is still the only way to help a table in its first five minutes. |
 | **Start spread, and gather after five light minutes** | Chosen. One owner sums all owners' peak loads, since each part of a hot table can look light. |
 
 The balancer of a small cluster evens out any load over about 100 writes a second. Without a rule against that, a story saw the gathered table on all three nodes again within 30 s.

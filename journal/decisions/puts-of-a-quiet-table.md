@@ -19,7 +19,7 @@ The real runs' other 100 or so were not counted by kind. Checkpoints of metadata
 | Option | Puts a second | Why not |
 |---|---|---|
 | Raise the mark every 30 s | 3,550 | Up to eight versions could be lost unnoticed, where now one can. A guard may be cheaper only if it catches as much. |
-| A version every 5.4 s | 2,900 | Rows are 1.8 s older when their node dies. After [inheriting 1,500 tables](takeover-of-many-tables.md), the slowest already takes about 9 s. |
+| A version every 5.4 s | 2,900 | Rows are 1.8 s older when their node dies. After [inheriting 1,500 tables](takeover-of-many-tables.md), the slowest already takes 6 to 9 s. |
 | Both | 2,450 | Still over the aim |
 | A version every 7.2 s, with no mark | 1,800 | A paused node is noticed after 2 s, so its rows would often miss the 10 s |
 | List new files in the head, and write the manifests for a reader | 2,650; with the rarer mark 1,900 | [Built once, and reverted](../cheap-commits.md#the-head-that-lists-files). There is no version on the store until someone asks. |

@@ -42,11 +42,21 @@ The scenario `many-tables`, one seed. Its node has one thread for the store, who
 | A rescue's commit counts towards the window of commits | 14.1 s | 3.5 s | 10.2 s |
 | A table whose writes time out keeps its place in line, and only a review goes through all tables | 14.2 s | 3.3 s | 10.3 s |
 | Records of waiting buckets are polled about 500 times a second at most | 12.9 s | 2.0 s | 9.5 s |
-@FINAL@
+| A head's mark is raised without a read; and other changes to the nodes | 12.5 s | 1.7 s | 9.1 s |
 
 The third row gained nothing here. It rests on the profile of real nodes, whose cost the simulation does not price.
 Reads of bucket records were a third of all requests before the fourth row, and are still a quarter. By reading the code, clients' maps of buckets and the check before a bucket's first write are the next to remove.
 
 ## Real nodes
 
-@REAL@
+Everything ran on six cores of a machine with a load average of 30 to 100, so only large differences count. One run each.
+
+| Run | Code | Before the kill: median ack, longest, slowest row | After it |
+|---|---|---|---|
+| Two nodes | Before | 0.25 s, 1.0 s, 4.2 s | 1.9 s, **21.2 s**, 9.6 s |
+| | After | 0.26 s, 0.9 s, 4.2 s | 0.58 s, 10.9 s, 6.0 s |
+| Three nodes, at S3's rates for a new bucket | Before | 0.42 s, 9.6 s, 7.3 s | 1.5 s, **19.8 s, 10.9 s** |
+| | After | 0.47 s, 10.9 s, 8.2 s | 0.98 s, 14.4 s, **11.5 s** |
+
+At S3's rates, the tables' ticks alone [need more puts than the store takes](puts-of-a-quiet-table.md).
+One run in between is left out. Other work starved a node, which gave way just before the other was killed, and writes waited 36 s.

@@ -20,6 +20,9 @@ final class SlowSlots {
   /** A request that is merely lost has been overtaken by its hedge by then. */
   private static final long SLOW_MS = FlowLimits.LOG_MS + 100;
 
+  /** A large segment gets longer, so that a full link does not set off probes. */
+  private static final long SLOW_BYTES_PER_MS = 5_000;
+
   /** Five seconds of a busy log. A node gives way over a slot that is slower than that. */
   private static final int LEAD_SLOTS = 96;
 
@@ -48,11 +51,11 @@ final class SlowSlots {
   }
 
   /** Times a segment's put, which has just been sent. */
-  void follow(CompletableFuture<?> put) {
+  void follow(CompletableFuture<?> put, long bytes) {
     context
         .life()
         .after(
-            SLOW_MS,
+            SLOW_MS + bytes * context.loop().scale() / SLOW_BYTES_PER_MS,
             () -> {
               if (!put.isDone() && lastPutWasQuick) {
                 foundSlow();
