@@ -48,7 +48,7 @@ Heads and marks have one key by nature. A table whose head is on the slow proces
 Those have landed when the log gets there, and writes skip them. A slot still has one key, so seals, silent logs and trimming are as they were. Only the copy of a lost segment's trailer is now sought beyond any fillers.
 It costs one read for each slot while the trouble lasts, and does not help if only puts are slow.
 
-**A slow record.** After a heartbeat of over 0.7 s, the node reads its own key and five others. If only its own is slow, it rejoins. We first meant to ask witnesses, but they count as unwell while any of their puts is overdue.
+**A slow record.** After a heartbeat of over 0.7 s, the node reads its own key and a few others. If only its own is slow, and 24 more reads agree, it rejoins. Five reads were too few: with a quarter of all requests lost, a healthy node left in one seed of 1,000. We first meant to ask witnesses, but they count as unwell while any of their puts is overdue.
 
 **New names** for the hedges of data files. They have a budget of their own, since futile hedges to slow keys use up the common one. With only those 16, a story failed in 6 seeds of 60, so they fall back on the common budget.
 

@@ -14,8 +14,11 @@ import java.util.stream.Stream;
  */
 final class RecordCheck {
 
-  /** Of its own key, and of others. So many are not all lost by chance. */
-  private static final int READS = 5;
+  /** Of its own key, and of others. */
+  private static final int READS = 3;
+
+  /** A store that loses requests at random does not lose so many together. */
+  private static final int CONFIRMING_READS = 24;
 
   private final Context context;
   private final Heartbeat heartbeat;
@@ -35,29 +38,36 @@ final class RecordCheck {
   }
 
   private void compareWithOtherKeys() {
-    List<CompletableFuture<Boolean>> own = read(context.self()::id);
-    List<CompletableFuture<Boolean>> others = read(context.loop()::nonce);
-    // The gap between the two deadlines keeps a store that is slow throughout from passing.
+    List<CompletableFuture<Boolean>> own = read(READS, context.self()::id);
+    List<CompletableFuture<Boolean>> others = read(READS, context.loop()::nonce);
     context
         .life()
         .after(
             Timing.BEAT_MS,
             () -> {
-              if (2 * answered(others) > others.size()) {
-                context.life().after(Timing.LATE_MS - Timing.BEAT_MS, () -> endUnlessAnswered(own));
+              if (answered(own) == 0 && 2 * answered(others) > others.size()) {
+                confirm();
               }
             });
   }
 
-  private void endUnlessAnswered(List<CompletableFuture<Boolean>> own) {
-    if (answered(own) == 0) {
-      context.life().end("the store is slow on its record's key, and not on others");
-    }
+  /** The longer deadline keeps a store that is slow throughout from passing. */
+  private void confirm() {
+    List<CompletableFuture<Boolean>> own = read(CONFIRMING_READS, context.self()::id);
+    context
+        .life()
+        .after(
+            Timing.LATE_MS,
+            () -> {
+              if (answered(own) == 0) {
+                context.life().end("the store is slow on its record's key, and not on others");
+              }
+            });
   }
 
-  private List<CompletableFuture<Boolean>> read(Supplier<String> ids) {
+  private List<CompletableFuture<Boolean>> read(int times, Supplier<String> ids) {
     return Stream.generate(ids)
-        .limit(READS)
+        .limit(times)
         .map(id -> heartbeat.reads(NodeRecord.key(id)))
         .toList();
   }
