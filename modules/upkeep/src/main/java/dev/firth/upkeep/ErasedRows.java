@@ -18,6 +18,7 @@ import org.apache.iceberg.Accessor;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.InternalRecordWrapper;
+import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 import org.apache.iceberg.types.TypeUtil;
 
@@ -43,7 +44,14 @@ final class ErasedRows {
         cut.offsets().isEmpty() && StreamRules.buckets(table.properties()) > 0;
     this.ends = streamsSinceCut ? List.of(0L) : cut.offsets();
     Set<Integer> ids = new HashSet<>();
-    terms.forEach(term -> ids.add(term.fieldId()));
+    for (Conditions.Term term : terms) {
+      ids.add(term.fieldId());
+      if (term.operation() == Expression.Operation.IS_NULL
+          && table.schema().findField(term.fieldId()) == null) {
+        throw new ObstacleException(
+            "A column that is tested for null has been dropped, so every row of a later file would match. Cancel the erasure");
+      }
+    }
     if (!ends.isEmpty()) {
       table.schema().columns().stream()
           .filter(StreamLayout::isPosition)

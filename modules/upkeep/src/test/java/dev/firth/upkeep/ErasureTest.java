@@ -252,6 +252,72 @@ class ErasureTest {
     assertThat(engine.numbers()).containsExactly(1);
   }
 
+  /** A file that is written after the drop lacks the column, so all its rows would read as null. */
+  @Test
+  void aTestForNullStopsOnceItsColumnIsDropped() {
+    Engine engine = new Engine(node);
+    node.logs.add("holds the first step up");
+    call("PUT", "e", "{'where': ['note is null']}");
+    engine.table().updateSchema().deleteColumn("note").commit();
+    node.write(OneNode.SELF, "{'robot': 1, 'n': 0}");
+
+    node.logs.clear();
+    node.loop.advance(GRACE_MS);
+
+    assertThat(engine.numbers()).containsExactly(0);
+    assertThat(obstacles()).contains("dropped");
+  }
+
+  /** Read as one comparison with a long string, each of these is true of every row. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "note!=plain and robot=1",
+        "note != plain AND n is null",
+        "note>=a or note<=b",
+        "note!=plain,robot=1",
+        "note!=plain && n<1",
+        "note!=\\\"plain\\\"",
+        "note!=\u2018plain\u2019"
+      })
+  void aConditionThatMayMeanSomethingElseIsRefused(String condition) {
+    new Engine(node);
+
+    assertThatThrownBy(() -> call("PUT", "e", "{'where': ['" + condition + "']}"))
+        .hasMessageContaining("single quotes");
+  }
+
+  @Test
+  void inSingleQuotesAnyTextIsOneValue() {
+    Engine engine = new Engine(node);
+    writePair("a and n=1");
+
+    call("PUT", "e", "{'where': ['note=\\u0027a and n=1\\u0027']}");
+    awaitState("e", "expiring");
+
+    assertThat(engine.numbers()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pose.x<5", "pose.x!=9"})
+  void noComparisonIsTrueOfARequiredFieldOfAMissingStruct(String condition) {
+    Engine engine = new Engine(node);
+    Types.StructType pose =
+        Types.StructType.of(Types.NestedField.required(9, "x", Types.IntegerType.get()));
+    engine.table().updateSchema().addColumn("pose", pose).commit();
+    node.write(
+        OneNode.SELF,
+        """
+        {'robot': 1, 'n': 0}
+        {'robot': 1, 'n': 1, 'pose': {'x': 1}}
+        {'robot': 1, 'n': 2, 'pose': {'x': 9}}""");
+
+    call("PUT", "e", "{'where': ['" + condition + "']}");
+    awaitState("e", "expiring");
+
+    assertThat(engine.numbers()).containsExactly(0, 2);
+  }
+
   @Test
   void badRequestsAreRefused() {
     new Engine(node);
