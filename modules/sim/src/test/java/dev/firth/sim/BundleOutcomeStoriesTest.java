@@ -4,8 +4,10 @@ import static dev.firth.sim.Damages.A_WHILE_MS;
 import static dev.firth.sim.Damages.incarnations;
 import static dev.firth.sim.Damages.store;
 import static dev.firth.sim.Story.FOREVER;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
@@ -197,6 +199,65 @@ final class BundleOutcomeStoriesTest {
 
     assertThat(Damages.damage(story)).anyMatch(damage -> damage.object().equals(key));
     assertThat(shares).noneMatch(Write::visible);
+    Damages.endWith(story, shares);
+  }
+
+  /** The owners look for it, as they keep their parts until the outcome is on the store. */
+  @Stories
+  void aLostVerdictIsDamageUntilItIsRestored(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    String key = VERDICTS + story.incarnation(0);
+    story.faults.hide(key::equals, FOREVER);
+    Write[] shares = stage.unrecorded();
+
+    story.until(() -> Damages.damage(story).stream().anyMatch(d -> d.object().equals(key)));
+
+    stage.assertOthersGoOn(5_000);
+    stage.end("heirs commit a bundle", shares);
+  }
+
+  /** The old record leaves bundles open that are committed, and whose parts have been trimmed. */
+  @Stories
+  void aCoordinatorsRecordThatWentBackGetsNoVerdict(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    String record = NodeRecord.key(story.incarnation(0));
+    String verdict = VERDICTS + story.incarnation(0);
+    story.world.run(5_000);
+    Runnable goBack = store(story).backUp(record);
+    stage.acknowledged("trimmed");
+    story.world.run(A_WHILE_MS);
+    Write[] shares = stage.unrecorded();
+    Runnable restore = store(story).backUp(record);
+    goBack.run();
+    story.rig.checks().replaced(record);
+
+    story.world.run(A_WHILE_MS);
+
+    assertThat(Damages.damage(story)).isNotEmpty();
+    assertThat(store(story).peek(verdict)).isNull();
+    restore.run();
+    story.rig.checks().replaced(record);
+    stage.end("heirs commit a bundle", shares);
+  }
+
+  /** A paused owner holds the proposal up, while the other has reserved its part. */
+  @Stories
+  void aCoordinatorThatDiesBetweenItsProposalAndItsRowsHoldsNothingUp(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    story.keepTime();
+    story.faults.pause(stage.owners.getFirst(), 400);
+    Write[] shares = stage.send("proposed");
+    story.world.run(300);
+    assertThat(store(story).keysUnder("logs/"))
+        .noneMatch(key -> new String(store(story).peek(key), ISO_8859_1).contains("proposed"));
+
+    story.faults.crash(stage.coordinator, FOREVER);
+    IntStream.range(0, 16).mapToObj(story::stream).forEach(story::send);
+
+    story.until(shares[0]::visible);
     Damages.endWith(story, shares);
   }
 
