@@ -1,6 +1,9 @@
 package dev.firth.node;
 
+import static java.util.function.Predicate.not;
+
 import dev.firth.cluster.log.DeadLog;
+import dev.firth.cluster.log.Segment;
 import dev.firth.cluster.routing.Letterbox;
 import dev.firth.imports.Redaction;
 import dev.firth.runtime.Loop;
@@ -14,13 +17,16 @@ import java.util.stream.Stream;
 
 /** Shows erasures the objects of the cluster and of imports that hold rows. */
 record OtherRowCopies(Loop loop, Storage storage) implements Erasures.OtherCopies {
+  /** Fillers are left out. They have no rows, and stay for as long as their log is idle. */
   @Override
   public CompletableFuture<List<String>> logs() {
     return DeadLog.segments(storage)
         .thenCombine(
             Letterbox.letters(storage),
             (segments, letters) ->
-                Stream.concat(segments.stream(), letters.stream()).map(Listed::key).toList());
+                Stream.concat(segments.stream().filter(not(Segment::isFiller)), letters.stream())
+                    .map(Listed::key)
+                    .toList());
   }
 
   @Override

@@ -67,6 +67,42 @@ class ErasureStoriesTest {
     erase();
   }
 
+  @Stories
+  void soAreThoseOfASegmentThatLandsAgainAfterItWasTrimmed(long seed) {
+    begin(seed);
+    String key = Damages.lastSegmentWith(story, doomed.getFirst());
+    Runnable landAgain = story.rig.store().backUp(key);
+    story.until(() -> story.rig.store().peek(key) == null);
+    story.world.run(3_000);
+    landAgain.run();
+
+    assertErasureEndsWithin(15 * 60_000);
+  }
+
+  @Stories
+  void fillersAheadOfAnIdleLogHoldNoErasureUp(long seed) {
+    begin(seed);
+    story.faults.delay(
+        r -> r.key().startsWith("logs/") && (r.key().hashCode() * 0x9E3779B1) >>> 29 == 0,
+        1_400,
+        2_400,
+        20_000);
+    story.writeFor(streams, 20_000);
+
+    assertErasureEndsWithin(120_000);
+    assertThat(story.rig.store().keysUnder("logs/")).as("fillers").isNotEmpty();
+  }
+
+  private void assertErasureEndsWithin(long ms) {
+    story.stopReaders();
+    assertThat(call("PUT", condition()).ok()).isTrue();
+    for (long waitedMs = 0; !storedState().equals("erased"); waitedMs += 5_000) {
+      assertThat(waitedMs).as(storedState()).isLessThan(ms);
+      story.world.run(5_000);
+    }
+    assertThat(traces.in(story.rig.store())).isEmpty();
+  }
+
   /** Leaves some acknowledged writes, between others, in the log of the first bucket's owner. */
   private void begin(long seed) {
     story = new Story(seed + Long.getLong("firth.sim.shift", 0), 2, GRACE_MS);
@@ -79,12 +115,14 @@ class ErasureStoriesTest {
     traces = new RowTraces(doomed);
   }
 
-  private void erase() {
+  private String condition() {
     Write last = doomed.getLast();
-    String body =
-        "{\"where\": [\"value>=%d\", \"value<=%d\"]}"
-            .formatted(doomed.getFirst().value(0), last.value(last.rowCount() - 1));
-    assertThat(call("PUT", body).ok()).isTrue();
+    return "{\"where\": [\"value>=%d\", \"value<=%d\"]}"
+        .formatted(doomed.getFirst().value(0), last.value(last.rowCount() - 1));
+  }
+
+  private void erase() {
+    assertThat(call("PUT", condition()).ok()).isTrue();
     boolean seenInFile = false;
     for (int second = 0; !storedState().equals("erased"); second++) {
       assertThat(second).as(storedState()).isLessThan(300);

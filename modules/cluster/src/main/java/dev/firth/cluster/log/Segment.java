@@ -66,6 +66,11 @@ public record Segment(boolean seal, List<Part> parts) {
     return object.key().split("/", 3)[1];
   }
 
+  /** Whether this is a segment without rows, which {@link SlowSlots} has put ahead of its log. */
+  public static boolean isFiller(Listed object) {
+    return object.size() == HEADER_BYTES + SegmentTrailer.END_BYTES;
+  }
+
   static ByteBuf encodeSeal(long slot) {
     return Unpooled.wrappedBuffer(finish(header(FORMAT, SEAL, slot, 0)));
   }

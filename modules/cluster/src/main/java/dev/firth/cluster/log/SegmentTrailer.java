@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class SegmentTrailer {
   /** The trailer ends with its segment's slot, its own length and its checksum. */
-  private static final int END_BYTES = Long.BYTES + 2 * Integer.BYTES;
+  static final int END_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
   /** Far more than the tables of any segment take. It bounds what a corrupt length can cost. */
   private static final int MAX_BYTES = 16 << 20;
