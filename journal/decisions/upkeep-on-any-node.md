@@ -43,3 +43,14 @@ The gains of the threads and of the other nodes were not measured apart. 300 MB/
 - We first planned again after every batch. A batch that merges nothing, such as files that are alone in their schemas, would then have been read every second. We found that by reading, before it ran.
 - The new hash changed which node does the cluster's chores, and two stories failed that had passed by their timing. Write IDs were collected only once in the life of a short-lived incarnation, so the first passes now come at doubling intervals.
   And a bucket that was sought about 0.1 s before its silent owner became a suspect was not handed on at the seal, so the seeker now looks at that owner's health again a second later. Neither test was changed.
+
+## Merges that filled a simulated link
+
+Costed seed 16, a flood on links of 50 MB/s, took 10.8 s to make rows visible once merges began. A simulated byte stands for many, and the limit on a merge's reads did not count that, so it let far more onto the link than a real node does.
+
+| Change | Longest until visible, s | Bystanders' ack p99, s |
+|---|---|---|
+| None | 10.8 | 13.1 |
+| Each read waits while the node has no room | 7.8 | 11.5 |
+| Reads count at the size that they stand for (chosen) | 6.8 | 2.6 |
+| Both | 7.8 | 2.4 |

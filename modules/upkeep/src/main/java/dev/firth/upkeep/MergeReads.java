@@ -44,7 +44,7 @@ final class MergeReads {
   /** A file that is missing gives no bytes. */
   CompletableFuture<byte[]> range(String uri, long size, long position, int length) {
     String key = context.storage().key(uri).orElseThrow();
-    long weight = Math.min(MOST_PER_READ, 1 + length / READ_BYTES);
+    long weight = Math.min(MOST_PER_READ, 1 + (long) length * context.loop().scale() / READ_BYTES);
     return reads
         .run(weight, () -> context.storage().getRange(key, position, length))
         .thenApply(
