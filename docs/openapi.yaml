@@ -76,6 +76,10 @@ paths:
           in: query
           description: If the table of this name has another UUID, the answer is 404.
           schema: { type: string, format: uuid }
+        - name: id
+          in: query
+          description: The write's ID, in place of the header.
+          schema: { type: string, maxLength: 256 }
         - name: Content-Encoding
           in: header
           schema: { enum: [gzip, zstd, identity] }
