@@ -94,6 +94,7 @@ def test_an_erased_robot_is_nowhere_on_the_store(tmp_path: Path) -> None:
         try:
             for n in range(20):
                 write(cluster, f"{ROBOT}:{n}", [row(-1000 - n, True)])
+            cluster.firth("table", "alter", TABLE, "--add=battery double")
             before = " ".join(holders(cluster))
             for place in ("/data/", "/_imported/", "/bad-rows/", ".avro"):
                 assert place in before

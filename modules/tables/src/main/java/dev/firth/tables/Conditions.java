@@ -120,6 +120,12 @@ public final class Conditions {
           "The quotes in %s do not enclose one value. Give each condition its own --where, and double a quote within quotes"
               .formatted(condition));
     }
+    // Read as text, an unset shell variable or SQL's null would make != true of every row.
+    if (!quoted && parts.group(4).matches("(?i)(null)?")) {
+      throw new IllegalArgumentException(
+          "%s compares with no value. Write 'is null' or 'is not null', or put text in single quotes"
+              .formatted(condition));
+    }
     String value = quoted ? parts.group(4).replace("''", "'") : parts.group(4);
     String name = parts.group(1);
     Expression.Operation operation =

@@ -167,6 +167,59 @@ class ErasureTest {
   }
 
   @Test
+  void rowsOfAVersionThatWasRolledBackGo() throws IOException {
+    Engine engine = new Engine(node, Map.of());
+    engine.table().newAppend().appendFile(engine.upload("without", 1)).commit();
+    long first = engine.table().currentSnapshot().snapshotId();
+    DataFile with = engine.upload("with", 3);
+    engine.table().newAppend().appendFile(with).commit();
+    engine.change(next -> next.setBranchSnapshot(first, "main"));
+
+    call("PUT", "e", "{'where': ['robot=1']}");
+    awaitState("e", "erased");
+
+    assertThat(exists(with)).isFalse();
+    assertThat(engine.numbers()).containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBranchAheadOfMainIsNamedAndGoesWithForce(boolean mainHasRows) throws IOException {
+    Engine engine = new Engine(node, Map.of());
+    if (mainHasRows) {
+      engine.table().newAppend().appendFile(engine.upload("without", 1)).commit();
+    }
+    DataFile with = engine.upload("with", 3);
+    engine.table().newAppend().appendFile(with).toBranch("audit").commit();
+
+    call("PUT", "e", "{'where': ['robot=1']}");
+    node.loop.advance(4 * GRACE_MS);
+    assertThat(obstacles()).contains("branch 'audit'");
+
+    call("PUT", "e", "{'force': true}");
+    awaitState("e", "erased");
+    assertThat(exists(with)).isFalse();
+  }
+
+  @Test
+  void aStagedWriteThatIsPublishedMeanwhileLosesItsRowsToo() throws IOException {
+    Engine engine = new Engine(node, Map.of());
+    engine.table().newAppend().appendFile(engine.upload("a", 2)).commit();
+    DataFile with = engine.upload("staged", 3);
+    engine.table().newAppend().appendFile(with).set("wap.id", "night").stageOnly().commit();
+    long staged = engine.refresh().snapshots().getLast().snapshotId();
+
+    call("PUT", "e", "{'where': ['robot=1']}");
+    node.loop.advance(GRACE_MS);
+    assertThat(obstacles()).contains("staged write 'night'");
+    engine.table().manageSnapshots().cherrypick(staged).commit();
+    awaitState("e", "erased");
+
+    assertThat(engine.numbers()).containsExactly(0, 0, 2);
+    assertThat(exists(with)).isFalse();
+  }
+
+  @Test
   void anEnginesUncommittedFileIsNamedOnlyIfItHasTheRows() throws IOException {
     Engine engine = new Engine(node, Map.of());
     DataFile with = engine.upload("with", 2);

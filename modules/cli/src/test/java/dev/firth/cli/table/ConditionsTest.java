@@ -20,6 +20,9 @@ class ConditionsTest {
       strings = {
         "name='a' OR name='b'",
         "name='a' AND n=5",
+        "name!=",
+        "name > ",
+        "name != NULL",
         "at<2027-03-01T00:00:00.000000001Z",
         "clock=10:00:00.1234567"
       })
@@ -31,6 +34,12 @@ class ConditionsTest {
   @ValueSource(strings = {"name='O''Neill'", "name = O'Neill"})
   void aValueMayHoldAQuote(String condition) {
     assertThat(filter(condition)).contains("\"O'Neill\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "null"})
+  void inQuotesTheseAreText(String value) {
+    assertThat(filter("name='" + value + "'")).contains('"' + value + '"');
   }
 
   private static String filter(String condition) {

@@ -77,6 +77,11 @@ public final class Keys {
     return "tables/" + table + "/";
   }
 
+  /** The note of the latest revision that all of a table's owners have been told of. */
+  public static String announcedRevision(UUID table) {
+    return table(table) + "announced-revision";
+  }
+
   /** The start of a key, as far as {@link #table} gives it. */
   public static Optional<String> tableFolder(String key) {
     return TABLE_FOLDER.matcher(key).results().map(MatchResult::group).findFirst();

@@ -61,6 +61,17 @@ public final class TableErasures {
     return submit(table, new Change.FenceErasures(table.uuid()));
   }
 
+  /** Whether the current version is older than this number, as after a rollback. */
+  public CompletableFuture<Boolean> isBehind(TableRef table, long sequence) {
+    return load(table)
+        .thenApply(found -> found.history.current().map(Snap::sequence).orElse(0L) < sequence);
+  }
+
+  /** Whether a snapshot of up to this number has been cherry-picked by a later one. */
+  public CompletableFuture<Boolean> publishedAcross(TableRef table, long sequence) {
+    return load(table).thenApply(found -> HistoryCut.publishedAcross(found.history, sequence));
+  }
+
   /** The tags, branches and staged writes that {@link #expireBefore} would need force for. */
   public CompletableFuture<List<String>> holdersBefore(TableRef table, long sequence) {
     return load(table)

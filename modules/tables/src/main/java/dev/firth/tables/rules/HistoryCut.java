@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.iceberg.SnapshotSummary;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,14 @@ public final class HistoryCut {
         && guard.sequence() == 0) {
       survivors.add(guard.id());
     }
+  }
+
+  /** Whether a snapshot after this number has taken over the files of one that is not. */
+  public static boolean publishedAcross(Metadata history, long sequence) {
+    List<Snap> later =
+        history.snapshots().stream().filter(snap -> snap.sequence() > sequence).toList();
+    Set<Long> ids = later.stream().map(Snap::id).collect(Collectors.toSet());
+    return !later.stream().flatMap(snap -> Writers.source(snap).stream()).allMatch(ids::contains);
   }
 
   public boolean keepsCurrentVersion() {
