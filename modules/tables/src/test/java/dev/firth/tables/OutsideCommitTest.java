@@ -22,6 +22,7 @@ import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
@@ -87,6 +88,16 @@ final class OutsideCommitTest {
     assertThat(uris(files(read.newScan()))).hasSize(3 * 8 + 1).contains(outside.location());
     assertThat(read.snapshots())
         .allMatch(snapshot -> snapshot.summary().containsKey("firth.offsets"));
+  }
+
+  @Test
+  void aPropertyOfATableWithoutStreamsIsNotTakenForADoubling() {
+    catalog.createNamespace(EVENTS.namespace());
+    Schema schema = new Schema(Types.NestedField.optional(1, "n", Types.LongType.get()));
+
+    catalog.createTable(EVENTS, schema).updateProperties().set("owner", "depot").commit();
+
+    assertThat(cluster.node(2).waitsForWriters).isZero();
   }
 
   @Test

@@ -30,6 +30,7 @@ final class TestNode implements Peers, Owners {
   final Storage storage;
   boolean paused;
   Room room = Room.ROOMY;
+  int waitsForWriters;
 
   /** Whether a node is frozen is read at once, but answered only when this completes. */
   CompletableFuture<Void> awake = Futures.done();
@@ -72,6 +73,12 @@ final class TestNode implements Peers, Owners {
 
   ApiResponse handle(ApiRequest request) {
     return cluster.loop.await(tables.catalog().handle(request));
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitWriters(TableRef table, int buckets) {
+    waitsForWriters++;
+    return Futures.done();
   }
 
   @Override

@@ -107,7 +107,8 @@ final class EngineCommit {
     if (head.applied().has(once.id())) {
       return completedFuture(head);
     }
-    if (!writersAwaited && request.commit().setsBuckets(2 * table.progress().bucketRecords())) {
+    int buckets = table.progress().bucketRecords();
+    if (!writersAwaited && buckets > 0 && request.commit().setsBuckets(2 * buckets)) {
       return awaitWriters(table).thenCompose(_ -> read()).thenCompose(this::attempt);
     }
     long waitingMs = context.loop().wallMs();
