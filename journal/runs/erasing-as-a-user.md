@@ -23,6 +23,16 @@ The 15 s first looked like a cost of `Idempotency-Key`. A commit without one too
 - With `write.summary.partition-limit`, the value stays in the files of the metadata log.
 - Imports' records keep their inputs' paths. A rescued line that is malformed before the condition's column keeps its bytes. `--replace` brings erased rows back. The manual now says all three.
 - 20,100 CSV files of two rows became 20,100 data files in 20 partitions, which PyIceberg took 110 s to read. Only unpartitioned imports join their inputs.
+- pyarrow's defaults gave an imported file a row group of 117 MiB, where a node of `firth dev` can read 69. The erasure stopped and said so.
 
 ## What held
 
+Each ran once.
+
+- Partitions; nested, renamed, widened and dropped columns; a file without field IDs; bad rows; Spark's position deletes; tags; an open import; a `--replace` during the rewrite.
+- Two erasures of about 240 MB under a stream, with a doubling and a kill of the rewriting node: 630,000 other rows once each, and no erased value left.
+- A named Spark stream missed 290 versions, resumed, and then ran through an erasure, with each row once.
+- Repeats under an `Idempotency-Key` on another node changed nothing, even after 300 other commits, or a drop and a create.
+- A drill with 27,037 objects, on three nodes: five tables had their counts, and an old write was a duplicate.
+- 22,010 files with `--new-files` and `--replace`, killed and repeated, and two runs of `--new-files` at once: the right number of rows each time, and each row once in both full reads.
+  A killed `--replace` had to be aborted once a new file had come.
