@@ -110,6 +110,17 @@ def test_compression_changes_no_row(cluster: DevCluster, table: str) -> None:
     assert outcome(post(cluster, table, "w:2", zstd[:-9], "zstd")) == "invalid"
 
 
+def test_compressed_bytes_are_not_rescued_as_rows(cluster: DevCluster, table: str) -> None:
+    create(cluster, table, RESCUE)
+    for encoding in ("gzip", "zstd"):
+        body = pa.compress(lines({"robot": "a"}), encoding, asbytes=True)
+
+        refusal = post(cluster, table, encoding, body)
+
+        assert f"Content-Encoding: {encoding}" in refusal["error"]["message"]
+        assert outcome(post(cluster, table, encoding, body, encoding)) == "new"
+
+
 def test_bad_rows_are_listed_and_kept(cluster: DevCluster, table: str) -> None:
     create(cluster, table, {})
     body = lines({"robot": "a", "n": 1, "new": [1]}, {"robot": "b", "n": "x"}, {"robot": "c"})

@@ -8,6 +8,8 @@ import os
 import random
 import shutil
 import socket
+import subprocess
+import sys
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
@@ -187,6 +189,35 @@ def test_a_folder_has_one_writer_of_a_table(offline: firth.Client, tmp_path: Pat
     offline.spooled_writer("a.b", tmp_path)
     with pytest.raises(firth.FirthError, match="its own folder"):
         offline.spooled_writer("a.c", tmp_path)
+
+
+def test_no_write_is_confirmed_into_a_folder_that_was_replaced(tmp_path: Path) -> None:
+    spool = Spool(tmp_path / "live", 1 << 20)
+    spool.append(b"first")
+    shutil.copytree(spool.folder.rename(tmp_path / "old"), spool.folder)
+
+    with pytest.raises(firth.FirthError, match="deleted or replaced"):
+        spool.append(b"second")
+    spool.close()
+
+
+def test_no_write_is_confirmed_once_another_process_has_the_lock(tmp_path: Path) -> None:
+    spool = Spool(tmp_path, 1 << 20)
+    spool.append(b"first")
+    (tmp_path / "cursor").read_bytes()  # As a backup would. It ends this process's lock.
+    hold = "import os; os.lockf(os.open('cursor', os.O_RDWR), os.F_LOCK, 0); print(); os.read(0, 1)"
+    pipe = subprocess.PIPE
+
+    with subprocess.Popen(
+        [sys.executable, "-uc", hold], cwd=tmp_path, stdin=pipe, stdout=pipe
+    ) as other:
+        assert other.stdout
+        other.stdout.readline()
+        with pytest.raises(firth.FirthError, match="Another writer"):
+            spool.append(b"second")
+    spool.append(b"third")
+    spool.close()
+    assert intact_records(tmp_path) == [b"first", b"third"]
 
 
 def intact_records(folder: Path) -> list[bytes]:

@@ -7,7 +7,6 @@ from typing import Any
 
 from firth._errors import FirthError, from_json, unavailable
 from firth._ids import WriteIds
-from firth._json import as_lines
 from firth._outcomes import Outcomes
 from firth._receipt import Part, Receipt, RescuedRow
 from firth._repeats import Repeats
@@ -339,7 +338,7 @@ class Pipeline:
         if not (write.dicts and self._table.has_had_rules):
             return None
         try:
-            lines = as_lines(write.dicts.rows(), self._table.converter.schema)
+            lines = self._table.as_lines(write.dicts.rows())
             return self._table.post(write.id, lines, compare_only=True)
         except FirthError as error:
             if error.retry:

@@ -5,6 +5,7 @@ import pyarrow as pa
 
 from firth._cluster import Cluster, segment
 from firth._errors import FirthError
+from firth._json import as_lines
 from firth._rows import DictConverter
 from firth._schemas import to_arrow
 from firth._timeouts import SILENT_S
@@ -41,6 +42,21 @@ class Table:
             self.reload()
         converter = self.converter
         return converter.convert(dicts), converter
+
+    def as_lines(self, dicts: list[Any]) -> bytes:
+        return as_lines(dicts, self.converter.schema, self._adds_fields)
+
+    def has_rescued(self, write_id: str, dicts: list[Any]) -> bool:
+        """Whether it took these dicts under this ID, by rules that it has since given up."""
+        if not self.has_had_rules:
+            return False
+        try:
+            self.post(write_id, self.as_lines(dicts), compare_only=True)
+        except FirthError as error:
+            if error.retry:
+                raise
+            return False
+        return True
 
     def require_writable(self, unused_id: str) -> None:
         """Sends a write of no rows, which fails only if the link, the token or the table does."""
@@ -92,6 +108,7 @@ class Table:
         # Whether the table adds or rescues what does not fit, and whether it ever may have.
         self.takes_misfits = any(rules.get(name, "refuse") != "refuse" for name in _MISFIT_RULES)
         self.has_had_rules = "rules" in description
+        self._adds_fields = rules.get("firth.unknown-fields") == "add"
         self.converter = DictConverter(
             to_arrow(schema), description["revision"], schema.get("checksum", 0)
         )

@@ -6,7 +6,6 @@ from typing import Any
 import pyarrow as pa
 
 from firth._errors import FirthError, unavailable
-from firth._json import as_lines
 from firth._messages import Form, serialized
 from firth._receipt import Receipt
 from firth._rows import DictConverter, KeptDicts
@@ -73,9 +72,11 @@ class Write:
             try:
                 converted, converter = table.convert(rows)
             except FirthError as misfit:
-                if misfit.code != "invalid" or not table.takes_misfits:
+                if misfit.code != "invalid" or not (
+                    table.takes_misfits or table.has_rescued(write_id, rows)
+                ):
                     raise
-                lines = as_lines(rows, table.converter.schema)
+                lines = table.as_lines(rows)
                 require_small(size := len(lines), _WRITE_BYTES)
                 return cls(write_id, pa.record_batch({}), size, 0, 0, None, end, size, lines=lines)
             revision, checksum = converter.revision, converter.checksum
@@ -104,7 +105,7 @@ class Write:
 
     def turn_to_json(self, table: Table) -> None:
         if self.dicts:
-            self.lines, self.dicts = as_lines(self.dicts.rows(), table.converter.schema), None
+            self.lines, self.dicts = table.as_lines(self.dicts.rows()), None
 
     def convert_again(self, table: Table) -> None:
         converter = table.converter

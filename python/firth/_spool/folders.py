@@ -14,21 +14,32 @@ _locking = threading.RLock()
 
 def open_locked(path: Path) -> io.FileIO:
     """Opens or creates a file that nobody else can open in this way until it is closed."""
-    import fcntl  # Windows has none, and can still use the rest of the client.
-
-    taken = FirthError("conflict", f"Another writer has the spool {path.parent}")
     key = os.getpid(), path.resolve()
     with _locking:
         if key in _locked and not _locked[key].closed:
-            raise taken
+            raise _taken(path)
         path.touch()
         file = _locked[key] = io.FileIO(path, "r+")
         try:
-            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except OSError as error:
+            lock(file)
+        except BaseException:
             file.close()
-            raise taken if isinstance(error, BlockingIOError) else error from None
+            raise
         return file
+
+
+def lock(file: io.FileIO) -> None:
+    """Takes the lock, unless this process still has it."""
+    import fcntl  # Windows has none, and can still use the rest of the client.
+
+    try:
+        fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise _taken(Path(file.name)) from None
+
+
+def _taken(path: Path) -> FirthError:
+    return FirthError("conflict", f"Another writer has the spool {path.parent}")
 
 
 def number_of(path: Path) -> int:

@@ -66,6 +66,14 @@ class Segment:
             self._file.truncate(self.size)
             raise
 
+    def is_in_place(self) -> bool:
+        """Whether its path still leads to the file that is being appended to."""
+        assert self._file
+        try:
+            return os.path.samestat(self.path.stat(), os.fstat(self._file.fileno()))
+        except FileNotFoundError:
+            return False
+
     def seal(self) -> None:
         if self._file:
             self._file.close()

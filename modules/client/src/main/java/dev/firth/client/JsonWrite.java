@@ -21,9 +21,16 @@ record JsonWrite(KnownTable table, Api api, String id, Iterable<?> rows) {
     }
   }
 
-  /** Adds no rows, and throws unless the table has these under the ID. */
-  WriteResult compare() {
-    return post("&compare=true");
+  /** Adds no rows. Gives the acks if the table has these under the ID, and else none. */
+  List<Answer.Ack> compare() {
+    try {
+      return post("&compare=true").parts();
+    } catch (FirthException e) {
+      if (e.code().retry()) {
+        throw e;
+      }
+      return List.of();
+    }
   }
 
   private WriteResult post(String options) {

@@ -69,14 +69,7 @@ final class OtherForms {
 
   /** The first try may have gone as JSON, when it did not fit. */
   private List<Answer.Ack> asJson(RowsBuilder.Values values) {
-    try {
-      return new JsonWrite(table, api, id, values.rows()).compare().parts();
-    } catch (FirthException e) {
-      if (e.code().retry()) {
-        throw e;
-      }
-      return List.of();
-    }
+    return new JsonWrite(table, api, id, values.rows()).compare();
   }
 
   /**

@@ -187,7 +187,9 @@ public final class TableWriter {
     try {
       copies.forEach(builder::addCopy);
     } catch (FirthException misfit) {
-      if (misfit.code() != ErrorCode.INVALID || !layout().takesMisfits() || IoThread.isCurrent()) {
+      if (misfit.code() != ErrorCode.INVALID
+          || IoThread.isCurrent()
+          || !(layout().takesMisfits() || wasRescued(id, copies))) {
         throw misfit;
       }
       outbox.awaitEarlier();
@@ -195,6 +197,13 @@ public final class TableWriter {
           new JsonWrite(table, api, id == null ? nextId() : id, copies).send());
     }
     return id == null ? write(builder.build()) : write(id, builder.build());
+  }
+
+  /** Whether the table took these rows under this ID, by rules that it has since given up. */
+  private boolean wasRescued(@Nullable String id, List<Object> rows) {
+    return id != null
+        && layout().hasHadRules()
+        && !new JsonWrite(table, api, id, rows).compare().isEmpty();
   }
 
   private void requireOwn(Rows rows) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.function.LongConsumer;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -20,15 +21,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The ways in which a sender may compress a write. */
 public enum Compression {
-  GZIP(Frames.GZIP),
-  ZSTD(Frames.ZSTD);
+  GZIP(Frames.GZIP, "1f8b08"),
+  ZSTD(Frames.ZSTD, "28b52ffd");
 
   private static final int LEAST_BYTES = 4 << 10;
 
   private final byte code;
+  private final String magicInHex;
 
-  Compression(byte code) {
+  Compression(byte code, String magicInHex) {
     this.code = code;
+    this.magicInHex = magicInHex;
+  }
+
+  /** The one whose magic number the bytes begin with, if any. */
+  static @Nullable Compression seenIn(byte[] body) {
+    String start = HexFormat.of().formatHex(body, 0, Math.min(Integer.BYTES, body.length));
+    return Arrays.stream(values())
+        .filter(c -> start.startsWith(c.magicInHex))
+        .findAny()
+        .orElse(null);
   }
 
   /** The one that a frame or a message names by its first byte, if any. */

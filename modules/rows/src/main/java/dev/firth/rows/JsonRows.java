@@ -58,6 +58,11 @@ public final class JsonRows {
     int malformedAt = Utf8.firstError(view, 0, body.length);
     if (malformedAt < 0) {
       at = readWellFormed(at);
+    } else if (Compression.seenIn(body) instanceof Compression compression) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "The body is %1$s data, not JSON. Compress it once, and send Content-Encoding: %1$s"
+              .formatted(compression.text()));
     } else if (!lines || !rescues) {
       throw new FirthException(
           ErrorCode.INVALID, "The body is not valid UTF-8 at byte " + (malformedAt + 1));

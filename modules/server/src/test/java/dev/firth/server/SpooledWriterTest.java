@@ -180,6 +180,19 @@ final class SpooledWriterTest {
   }
 
   @Test
+  void noWriteIsConfirmedIntoAFolderThatWasMovedAway() throws IOException {
+    try (SpooledWriter writer = offline.spooledWriter("t.moved", folder)) {
+      writer.write(ROW);
+      Thread.currentThread().interrupt();
+      writer.write(ROW);
+      assertThat(Thread.interrupted()).isTrue();
+      Files.move(folder.resolve("t.moved"), folder.resolve("old"));
+
+      assertThatThrownBy(() -> writer.write(ROW)).hasMessageContaining("deleted or replaced");
+    }
+  }
+
+  @Test
   void damageCostsOnlyTheWriteThatItHitsAndIsReported() throws IOException {
     cluster.createTable("t.damaged", 1);
     List<String> ids;

@@ -7,6 +7,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.RowWriter;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -18,6 +19,8 @@ import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,20 +31,69 @@ import org.jspecify.annotations.Nullable;
 public final class JsonLines {
   private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
 
-  private final Set<String> columns;
+  private static final JsonNode NO_TYPE = JSON.missingNode();
 
-  /** The schema only tells whether a record's component keeps its own spelling. */
-  public JsonLines(JsonNode schema) {
+  private final JsonNode schema;
+  private final Set<String> columns;
+  private final boolean addsFields;
+  private final IdentityHashMap<JsonNode, Map<String, JsonNode>> fieldTypes =
+      new IdentityHashMap<>();
+
+  public JsonLines(JsonNode schema, boolean addsFields) {
+    this.schema = schema;
+    this.addsFields = addsFields;
     columns = Set.copyOf(schema.findValuesAsText("name"));
   }
 
   public byte[] print(Iterable<?> rows) {
     StringBuilder lines = new StringBuilder();
-    rows.forEach(row -> lines.append(tree(row)).append('\n'));
+    rows.forEach(row -> lines.append(marked(row, schema)).append('\n'));
     return RowWriter.utf8(lines.toString());
   }
 
-  private JsonNode tree(@Nullable Object value) {
+  /** A value that would be misread goes inside an object, so that the node finds its row bad. */
+  private JsonNode marked(@Nullable Object value, JsonNode type) {
+    JsonNode tree = tree(value, type);
+    String label = value == null ? null : misreadKind(value, type.asText());
+    return label == null ? tree : JSON.objectNode().set(label, tree);
+  }
+
+  /** What the value is, if a column of this type would take its JSON for another value. */
+  private @Nullable String misreadKind(Object value, String type) {
+    if (value instanceof byte[] || value instanceof ByteBuffer) {
+      // A table that adds fields makes string columns for bytes.
+      return type.equals("string") && !addsFields ? "bytes" : null;
+    } else if (value instanceof CharSequence) {
+      return type.equals("binary") || type.startsWith("fixed") ? "text" : null;
+    } else if (value instanceof Temporal) {
+      return type.equals(value instanceof LocalDateTime ? "timestamptz" : "timestamp")
+          ? "time"
+          : null;
+    } else if ((type.equals("float") || type.equals("double"))
+        && (value instanceof Integer || value instanceof Long || value instanceof BigInteger)) {
+      BigInteger size = new BigInteger(value.toString()).abs();
+      int significantBits = size.bitLength() - size.getLowestSetBit();
+      return significantBits > (type.equals("float") ? 24 : 53) ? "integer" : null;
+    }
+    return null;
+  }
+
+  private JsonNode typeOfMember(JsonNode structOrMap, String name) {
+    return fieldTypes
+        .computeIfAbsent(structOrMap, JsonLines::typesByName)
+        .getOrDefault(name, structOrMap.path("value"));
+  }
+
+  private static Map<String, JsonNode> typesByName(JsonNode struct) {
+    Map<String, JsonNode> types = new HashMap<>();
+    for (JsonNode field : struct.path("fields")) {
+      types.put(field.path("name").asText(), field.path("type"));
+      field.path("former-names").forEach(name -> types.put(name.asText(), field.path("type")));
+    }
+    return types;
+  }
+
+  private JsonNode tree(@Nullable Object value, JsonNode type) {
     if (value == null) {
       return JSON.nullNode();
     } else if (value instanceof Boolean flag) {
@@ -53,28 +105,28 @@ public final class JsonLines {
     } else if (value instanceof byte[] bytes) {
       return JSON.binaryNode(bytes);
     } else if (value instanceof ByteBuffer buffer) {
-      return tree(ByteBuffer.allocate(buffer.remaining()).put(buffer.duplicate()).array());
+      return tree(ByteBuffer.allocate(buffer.remaining()).put(buffer.duplicate()).array(), type);
     } else if (value instanceof Map<?, ?> map) {
-      return object(map);
+      return object(map, type);
     } else if (value instanceof Collection || value.getClass().isArray()) {
       ArrayNode items = JSON.arrayNode();
-      Containers.asCollection(value).forEach(item -> items.add(tree(item)));
+      Containers.asCollection(value).forEach(item -> items.add(marked(item, type.path("element"))));
       return items;
     }
     return value instanceof Record record
-        ? object(RecordValues.of(record))
+        ? object(RecordValues.of(record), type)
         : JSON.textNode(text(value));
   }
 
-  private JsonNode object(Map<?, ?> map) {
+  private JsonNode object(Map<?, ?> map, JsonNode type) {
     Map<String, JsonNode> sorted = new TreeMap<>();
     map.forEach(
         (key, item) -> {
-          JsonNode given = tree(key);
+          JsonNode given = tree(key, NO_TYPE);
           String name = given.isValueNode() ? given.asText() : given.toString();
           boolean asGiven = !(map instanceof RecordValues) || columns.contains(name);
-          if (key == null
-              || sorted.put(asGiven ? name : RecordValues.inSnakeCase(name), tree(item)) != null) {
+          String column = asGiven ? name : RecordValues.inSnakeCase(name);
+          if (key == null || sorted.put(column, marked(item, typeOfMember(type, column))) != null) {
             throw new FirthException(ErrorCode.INVALID, "A key is null or given twice: " + name);
           }
         });

@@ -8,10 +8,12 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,8 @@ final class Segment {
   /** Not a channel, which the interrupt of any one caller would close. */
   private @Nullable RandomAccessFile out;
 
+  private @Nullable Object fileKey;
+
   Segment(Path path) throws IOException {
     this.path = path;
     stem = Folders.stem(path);
@@ -48,7 +52,17 @@ final class Segment {
     Segment segment = new Segment(Files.createFile(folder.resolve(name)));
     Folders.sync(folder);
     segment.out = new RandomAccessFile(segment.path.toFile(), "rw");
+    segment.fileKey = segment.fileKeyAtPath();
     return segment;
+  }
+
+  /** Whether its path still leads to the file that is being appended to. */
+  boolean isInPlace() throws IOException {
+    return Files.exists(path) && Objects.equals(fileKey, fileKeyAtPath());
+  }
+
+  private @Nullable Object fileKeyAtPath() throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
   boolean isSealed() {

@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,6 +42,9 @@ public final class Spool implements Closeable {
   private final List<Segment> segments = new ArrayList<>();
   private long lastNumber;
 
+  /** Java must release a lock to take it again, so this is a second one, on the next byte. */
+  private @Nullable FileLock renewed;
+
   /** How much of the first segment has been removed. */
   private long start;
 
@@ -58,9 +62,10 @@ public final class Spool implements Closeable {
     segmentBytes = Math.min(SEGMENT_BYTES, maxBytes / LEAST_SEGMENTS);
     cursor = new RandomAccessFile(folder.resolve("cursor").toFile(), "rw");
     try {
-      if (cursor.getChannel().tryLock() == null) {
+      if (cursor.getChannel().tryLock(0, 1, false) == null) {
         throw taken(folder);
       }
+      renewLock();
       recover();
     } catch (IOException | RuntimeException e) {
       cursor.close();
@@ -139,7 +144,9 @@ public final class Spool implements Closeable {
 
   private void appendWithoutBound(byte[] data) throws IOException {
     Segment segment = openSegment();
+    requireOwn(segment);
     segment.append(data);
+    requireOwn(segment);
     synchronized (this) {
       long bytes = (long) Segment.HEADER_BYTES + data.length;
       segment.size += bytes;
@@ -147,6 +154,26 @@ public final class Spool implements Closeable {
       if (segment.size >= segmentBytes) {
         segment.seal();
       }
+    }
+  }
+
+  /** A program that copies its own spool loses the lock, so another writer may have come. */
+  private void requireOwn(Segment segment) throws IOException {
+    renewLock();
+    if (!segment.isInPlace()) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          segment.path + " was deleted or replaced. Close the writer and open another");
+    }
+  }
+
+  private void renewLock() throws IOException {
+    if (renewed != null) {
+      renewed.release();
+    }
+    renewed = cursor.getChannel().tryLock(1, 1, false);
+    if (renewed == null) {
+      throw taken(folder);
     }
   }
 

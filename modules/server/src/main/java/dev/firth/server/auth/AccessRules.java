@@ -44,6 +44,16 @@ public record AccessRules(
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Revocation(
       Kind kind, String name, @Nullable Long issuedBeforeMs, @Nullable Long untilMs) {
+    /** The revocation that voids every token that either does. */
+    Revocation union(Revocation other) {
+      return new Revocation(
+          kind, name, later(issuedBeforeMs, other.issuedBeforeMs), later(untilMs, other.untilMs));
+    }
+
+    private static @Nullable Long later(@Nullable Long one, @Nullable Long other) {
+      return one == null || other == null ? null : Math.max(one, other);
+    }
+
     Selector selector() {
       return new Selector(kind, name);
     }
@@ -64,12 +74,16 @@ public record AccessRules(
     rates = List.copyOf(rates);
   }
 
-  /** These rules with a revocation, in place of any other of the same tokens. */
+  /** These rules with a revocation. It never makes a revoked token good again. */
   public AccessRules withRevocation(Revocation rule) {
     require(rule.kind() != Kind.NAMESPACE, "Tokens are revoked by id, key or subject");
     requireName(rule.name());
     List<Revocation> others = withoutRevocation(rule.selector()).revocations;
-    return new AccessRules(format, counter, nonce, plus(others, rule), rates);
+    Revocation widest =
+        revocations.stream()
+            .filter(earlier -> earlier.selector().equals(rule.selector()))
+            .reduce(rule, Revocation::union);
+    return new AccessRules(format, counter, nonce, plus(others, widest), rates);
   }
 
   public AccessRules withoutRevocation(Selector selector) {
