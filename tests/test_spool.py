@@ -133,7 +133,7 @@ def test_writes_wait_for_their_table_and_a_full_spool_refuses_more(
         with pytest.raises(firth.FirthError, match="is full"):
             taken.extend(writer.write(row(seq)) for seq in range(100))
         assert 3800 < sum(path.stat().st_size for path in (tmp_path / table).iterdir()) <= 4000
-        with pytest.raises(firth.FirthError, match="at most 3750 bytes"):
+        with pytest.raises(firth.FirthError, match="at most 3726 bytes"):
             writer.write({"robot": "r" * 4000})
 
         client.create_table(table, SCHEMA, key="robot")
@@ -268,6 +268,35 @@ def test_a_cut_or_a_wrong_byte_anywhere_costs_only_the_records_that_it_hits(tmp_
         assert intact_records(tmp_path) == records[:hit]
         file.write_bytes(whole[:place] + bytes([whole[place] ^ 32]) + whole[place + 1 :])
         assert intact_records(tmp_path) == records[:hit] + records[hit + 1 :]
+
+
+@pytest.mark.parametrize("harm", ["wrong_byte", "cut_within", "cut_between", "emptied", "torn"])
+def test_a_bad_end_of_a_file_is_reported_only_if_it_was_confirmed(
+    table: str, offline: firth.Client, online: firth.Client, tmp_path: Path, harm: str
+) -> None:
+    with offline.spooled_writer(table, tmp_path) as writer:
+        ids = [writer.write(row(seq)) for seq in (1, 2)]
+    (file,) = (tmp_path / table).glob("0*")
+    whole = file.read_bytes()
+    harmed, duplicates = {
+        "wrong_byte": (whole[:-1] + bytes([whole[-1] ^ 1]), [1, 0]),
+        "cut_within": (whole[:-1], [1, 0]),
+        "cut_between": (whole[: whole.rindex(whole[:8])], [1, 0]),
+        "emptied": (b"", [0, 0]),
+        "torn": (whole + whole[:20], [1, 1]),
+    }[harm]
+    file.write_bytes(harmed)
+
+    with online.spooled_writer(table, tmp_path) as writer:
+        if harm != "torn":
+            with pytest.raises(firth.FirthError, match="The disk has damaged"):
+                writer.flush()
+        writer.flush()
+
+    assert len(list(file.parent.glob("refused/*.damaged"))) == (harm != "torn")
+    plain = online.writer(table)
+    again = [plain.write(row(seq), id=i).result() for seq, i in enumerate(ids, 1)]
+    assert [receipt.duplicate_rows for receipt in again] == duplicates
 
 
 def test_rows_that_the_table_adds_or_rescues_keep_their_place(

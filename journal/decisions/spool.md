@@ -31,6 +31,15 @@ The last offline run wrote 10,800, which stands for three hours of one a second.
 
 In another run, each client wrote 19,000 times, and had no network for the first 30 minutes. Both then delivered 18,805 once and in order, and set the 195 bad ones aside.
 
+## Damage at the end of a file
+
+Unreadable bytes with no record after them were taken for a torn write. So damage to a file's last confirmed writes was only logged, and a cut between two records was not seen at all.
+Each segment now has a note beside it, `confirmed-NAME`: its confirmed length and a checksum, written after each append's sync. Bytes below that length that are unreadable or missing are set aside, and fail the next `flush`.
+The note is not in the segment, where the same cut would take it. Its 12 bytes count toward the spool's limit.
+
+It is not synced, as that would be a second sync for each write. So it may say too little after a power cut, and damage to the writes that it misses still passes for a tear. A segment that is deleted whole is not noticed either.
+The note's cost was not measured, and the figures below are from before it.
+
 ## Speed
 
 `measure/spool.py`, two runs, with the client, a node and a store of 50-200 ms on two cores of a busy machine. A live writer to the same bucket took 140-210 ms when calm.

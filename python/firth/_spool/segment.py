@@ -1,5 +1,6 @@
 """One file of a spool. Each record is the file's marker, a length, a CRC-32 and the data."""
 
+import contextlib
 import os
 import secrets
 import struct
@@ -11,6 +12,8 @@ from firth._spool.folders import sync_folder
 
 SUFFIX = ".python"
 HEADER = struct.Struct(">8sII")
+NOTE_PREFIX = "confirmed-"
+NOTE_BYTES = 12
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,13 +37,19 @@ class Segment:
 
     The marker is random and is in the file's name. So neither a row's bytes, nor the blocks of a
     deleted file that a power cut exposes, can pass for a record.
+
+    A note beside the file has its confirmed length, which tells damage from a torn write. The note
+    is not synced, so after a power cut it may say too little, but never too much.
     """
 
     def __init__(self, path: Path, is_new: bool = False) -> None:
         self.path = path
         self._marker = bytes.fromhex(path.stem.partition("-")[2])
         self._file = path.open("xb", buffering=0) if is_new else None
-        self.size = path.stat().st_size
+        self.note = path.with_name(NOTE_PREFIX + path.stem)
+        self.confirmed = self.offset_in(self.note.read_bytes()) if self.note.exists() else 0
+        # What was cut from the confirmed bytes is read as damage.
+        self.size = max(path.stat().st_size, self.confirmed)
 
     @classmethod
     def create(cls, folder: Path, number: int) -> "Segment":
@@ -65,6 +74,29 @@ class Segment:
         except OSError:
             self._file.truncate(self.size)
             raise
+
+    def save_note(self) -> None:
+        # The record is safe and will be sent, so a full disk here must not fail its write.
+        with contextlib.suppress(OSError):
+            descriptor = os.open(self.note, os.O_WRONLY | os.O_CREAT, 0o666)
+            try:
+                os.write(descriptor, self.cursor_at(self.confirmed))
+            finally:
+                os.close(descriptor)
+
+    def cursor_at(self, offset: int) -> bytes:
+        """A place in this file. Its checksum covers the file's name, so it holds for no other."""
+        place = offset.to_bytes(8)
+        return place + zlib.crc32(place + self.path.name.encode()).to_bytes(4)
+
+    def offset_in(self, cursor: bytes) -> int:
+        """Zero, unless the cursor is a sound one of this file."""
+        offset = int.from_bytes(cursor[:8])
+        return offset if cursor == self.cursor_at(offset) else 0
+
+    def delete(self) -> None:
+        self.note.unlink(missing_ok=True)
+        self.path.unlink(missing_ok=True)
 
     def is_in_place(self) -> bool:
         """Whether its path still leads to the file that is being appended to."""

@@ -169,7 +169,7 @@ class Sender:
 
     def _skip(self, record: Record) -> None:
         where = f"{record.end - record.start} bytes at {record.start} of {record.segment.path}"
-        if record.end == record.segment.size:
+        if record.start >= record.segment.confirmed and record.end == record.segment.size:
             _LOG.warning("Dropped an unfinished write: %s", where)
         else:
             self._set_aside(record, "invalid", f"The disk has damaged {where}")

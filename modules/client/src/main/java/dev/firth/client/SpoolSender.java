@@ -211,7 +211,7 @@ final class SpoolSender {
   }
 
   private void skip(Entry entry) throws IOException {
-    String where = entry.data().length + " bytes at " + entry.name() + " in the spool of " + table;
+    String where = entry.length() + " bytes at " + entry.name() + " in the spool of " + table;
     if (entry.state() == Entry.State.UNFINISHED) {
       LOG.log(Level.WARNING, "Dropped an unfinished write: " + where);
     } else {

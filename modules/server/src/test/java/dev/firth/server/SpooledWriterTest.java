@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.firth.client.ClientSettings;
 import dev.firth.client.FirthClient;
 import dev.firth.client.SpooledWriter;
+import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.InetAddress;
@@ -20,6 +21,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,7 +134,9 @@ final class SpooledWriterTest {
     try (SpooledWriter writer = offline.spooledWriter("t.full", folder, 4000)) {
       assertThatThrownBy(() -> IntStream.range(0, 200).forEach(_ -> ids.add(writer.write(ROW))))
           .hasMessageContaining("is full");
-      assertThat(writer.pendingBytes()).isBetween(3900L, 4000L);
+      File[] files = folder.resolve("t.full").toFile().listFiles();
+      assertThat(Stream.of(files).mapToLong(File::length).sum()).isBetween(3900L, 4000L);
+      assertThat(writer.pendingBytes()).isBetween(3700L, 4000L);
       assertThatThrownBy(() -> writer.flush(Duration.ZERO))
           .hasMessageContaining("still in the spool");
       assertThatThrownBy(() -> online.spooledWriter("t.full", folder))
@@ -190,6 +194,43 @@ final class SpooledWriterTest {
 
       assertThatThrownBy(() -> writer.write(ROW)).hasMessageContaining("deleted or replaced");
     }
+  }
+
+  @Test
+  void aBadEndOfAFileIsReportedOnlyIfItWasConfirmed() throws IOException {
+    cluster.createTable("t.ends", 1);
+    for (String harm : List.of("wrong", "within", "between", "emptied", "torn")) {
+      Path spool = folder.resolve(harm);
+      List<String> ids;
+      try (SpooledWriter writer = offline.spooledWriter("t.ends", spool)) {
+        ids = List.of(writer.write(ROW), writer.write(ROW));
+      }
+      try (Stream<Path> files = Files.list(spool.resolve("t.ends"))) {
+        Path segment = files.sorted().findFirst().orElseThrow();
+        Files.write(segment, harmed(Files.readAllBytes(segment), harm));
+      }
+
+      try (SpooledWriter writer = online.spooledWriter("t.ends", spool)) {
+        if (!harm.equals("torn")) {
+          assertThatThrownBy(() -> writer.flush(PATIENCE))
+              .hasMessageContainingAll("Set aside", "The disk has damaged");
+        }
+        writer.flush(PATIENCE);
+      }
+      assertThat(online.table("t.ends").written("r", ids))
+          .containsExactly(!harm.equals("emptied"), harm.equals("torn"));
+    }
+  }
+
+  private static byte[] harmed(byte[] whole, String harm) {
+    int last = whole.length - 1;
+    return switch (harm) {
+      case "wrong" -> ByteBuffer.wrap(whole).put(last, (byte) ~whole[last]).array();
+      case "within" -> Arrays.copyOf(whole, last);
+      case "between" -> Arrays.copyOf(whole, whole.length / 2);
+      case "emptied" -> new byte[0];
+      default -> ByteBuffer.allocate(whole.length + 20).put(whole).put(whole, 0, 20).array();
+    };
   }
 
   @Test

@@ -6,9 +6,9 @@ import java.util.Locale;
 public final class Entry {
   public enum State {
     INTACT,
-    /** The torn end of a file. */
+    /** The torn end of a file, which is not known to have been confirmed. */
     UNFINISHED,
-    /** Unreadable, though a later record follows. */
+    /** Unreadable or missing, though it was confirmed or a later record follows. */
     DAMAGED
   }
 
@@ -34,6 +34,11 @@ public final class Entry {
   /** What was appended or, if it is not intact, all of its bytes. */
   public byte[] data() {
     return data;
+  }
+
+  /** The bytes that it took in its file, with any that are now missing. */
+  public long length() {
+    return end - start;
   }
 
   public State state() {

@@ -23,15 +23,22 @@ import org.jspecify.annotations.Nullable;
  * <p>Only the run that made a segment appends to it, so nothing is ever written after a tear. The
  * marker is random and is in the file's name. So neither a row's bytes, nor the blocks of a deleted
  * file that a power cut exposes, can pass for a record.
+ *
+ * <p>A note beside the file has its confirmed length, which tells damage from a torn write. The
+ * note is not synced, so after a power cut it may say too little, but never too much.
  */
 final class Segment {
   static final String SUFFIX = ".jvm";
   static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
+  static final String NOTE_PREFIX = "confirmed-";
+  static final int NOTE_BYTES = Long.BYTES + Integer.BYTES;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   final Path path;
+  final Path note;
   long size;
 
+  private long confirmed;
   private final String stem;
   private final long marker;
 
@@ -44,7 +51,10 @@ final class Segment {
     this.path = path;
     stem = Folders.stem(path);
     marker = HexFormat.fromHexDigitsToLong(stem.substring(stem.indexOf('-') + 1));
-    size = Files.size(path);
+    note = path.resolveSibling(NOTE_PREFIX + stem);
+    confirmed = Files.exists(note) ? offsetIn(Files.readAllBytes(note)) : 0;
+    // What was cut from the confirmed bytes is read as damage.
+    size = Math.max(Files.size(path), confirmed);
   }
 
   static Segment create(Path folder, long number) throws IOException {
@@ -69,7 +79,7 @@ final class Segment {
     return out == null;
   }
 
-  /** Returns once the record is on the disk. The caller then adds it to {@link #size}. */
+  /** Returns once the record is on the disk. The caller then confirms it. */
   void append(byte[] data) throws IOException {
     RandomAccessFile file = requireNonNull(out);
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
@@ -84,6 +94,21 @@ final class Segment {
     }
   }
 
+  void confirm(long addedBytes) {
+    size += addedBytes;
+    confirmed = size;
+    try (RandomAccessFile file = new RandomAccessFile(note.toFile(), "rw")) {
+      file.write(cursorAt(confirmed));
+    } catch (IOException ignored) {
+      // The record is safe and will be sent, so a full disk here must not fail its write.
+    }
+  }
+
+  void delete() throws IOException {
+    Files.deleteIfExists(note);
+    Files.deleteIfExists(path);
+  }
+
   void seal() throws IOException {
     RandomAccessFile file = out;
     out = null;
@@ -95,7 +120,8 @@ final class Segment {
   /** The record that starts here, or else the bytes up to the next marker. */
   Entry read(long start) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-      long most = size - start - HEADER_BYTES;
+      long present = Math.max(0, Math.min(size, file.length()) - start);
+      long most = present - HEADER_BYTES;
       if (most > 0) {
         ByteBuffer header = ByteBuffer.wrap(read(file, start, HEADER_BYTES));
         int length = header.getLong() == marker ? header.getInt() : 0;
@@ -106,7 +132,7 @@ final class Segment {
           }
         }
       }
-      return damageAt(start, read(file, start, Math.toIntExact(size - start)));
+      return damageAt(start, read(file, start, Math.toIntExact(present)));
     }
   }
 
@@ -124,13 +150,20 @@ final class Segment {
         return new Entry(stem, start, start + i, Arrays.copyOf(rest, i), Entry.State.DAMAGED);
       }
     }
-    return new Entry(stem, start, size, rest, Entry.State.UNFINISHED);
+    Entry.State state = start < confirmed ? Entry.State.DAMAGED : Entry.State.UNFINISHED;
+    return new Entry(stem, start, size, rest, state);
   }
 
   /** A place in this file. Its checksum covers the file's name, so it holds for no other. */
   byte[] cursorAt(long offset) {
     int checksum = checksum((stem + offset).getBytes(UTF_8));
-    return ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(offset).putInt(checksum).array();
+    return ByteBuffer.allocate(NOTE_BYTES).putLong(offset).putInt(checksum).array();
+  }
+
+  /** Zero, unless the cursor is a sound one of this file. */
+  long offsetIn(byte[] cursor) {
+    long offset = ByteBuffer.wrap(Arrays.copyOf(cursor, Long.BYTES)).getLong();
+    return Arrays.equals(cursor, cursorAt(offset)) ? offset : 0;
   }
 
   private static int checksum(byte[] data) {

@@ -5,13 +5,13 @@ import dev.firth.wire.FirthException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileLock;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -99,6 +99,7 @@ public final class Spool implements Closeable {
       }
       segments.add(new Segment(file));
     }
+    deleteOrphanNotes();
     lastNumber = Math.max(Folders.lastNumber(folder), Folders.lastNumber(refusals.folder()));
     start = segments.isEmpty() ? 0 : savedPlaceIn(segments.get(0));
     appendedBytes = segments.stream().mapToLong(segment -> segment.size).sum() - start;
@@ -107,13 +108,25 @@ public final class Spool implements Closeable {
     deleteFinished();
   }
 
+  private void deleteOrphanNotes() throws IOException {
+    Set<Path> needed = new HashSet<>();
+    segments.forEach(segment -> needed.add(segment.note));
+    try (DirectoryStream<Path> notes =
+        Files.newDirectoryStream(folder, Segment.NOTE_PREFIX + "*")) {
+      for (Path note : notes) {
+        if (!needed.contains(note)) {
+          Files.delete(note);
+        }
+      }
+    }
+  }
+
   private long savedPlaceIn(Segment first) throws IOException {
     byte[] saved = first.cursorAt(0);
     if (cursor.length() >= saved.length) {
       cursor.readFully(saved);
     }
-    long offset = ByteBuffer.wrap(saved).getLong();
-    return Arrays.equals(saved, first.cursorAt(offset)) ? Math.min(offset, first.size) : 0;
+    return Math.min(first.offsetIn(saved), first.size);
   }
 
   public Refusals refusals() {
@@ -149,7 +162,7 @@ public final class Spool implements Closeable {
     requireOwn(segment);
     synchronized (this) {
       long bytes = (long) Segment.HEADER_BYTES + data.length;
-      segment.size += bytes;
+      segment.confirm(bytes);
       appendedBytes += bytes;
       if (segment.size >= segmentBytes) {
         segment.seal();
@@ -253,12 +266,13 @@ public final class Spool implements Closeable {
   }
 
   private synchronized void requireRoom(long bytes) throws IOException {
-    long most = maxBytes - segmentBytes;
+    long most = maxBytes - segmentBytes - 2L * Segment.NOTE_BYTES;
     if (bytes > most) {
       throw new FirthException(
           ErrorCode.TOO_LARGE, "This spool takes writes of at most " + most + " bytes");
     }
-    long free = maxBytes - start - pendingBytes() - bytes;
+    long notes = Segment.NOTE_BYTES * (segments.size() + 1L);
+    long free = maxBytes - start - pendingBytes() - notes - bytes;
     if (refusedBytes > free && free >= 0) {
       // Someone may have deleted refused writes.
       refusedBytes = refusals.size();
@@ -281,7 +295,7 @@ public final class Spool implements Closeable {
 
   private void deleteFinished() throws IOException {
     while (!segments.isEmpty() && segments.get(0).isSealed() && start >= segments.get(0).size) {
-      Files.deleteIfExists(segments.get(0).path);
+      segments.get(0).delete();
       segments.remove(0);
       start = 0;
       if (readIndex > 0) {
