@@ -13,9 +13,12 @@ Most cases that found a fault came from reading the code for what it assumed.
 | A rescued write of dicts, retried once the table was strict, got `invalid` though it was in the table | The client refused it without asking | It has the node compare it first |
 | gzip without its header got 200 from a table that rescues rows. 100 rows became three scraps, and used up their ID. | Each stretch between newlines was a bad row | A body with the magic number of gzip or zstd is refused |
 
-Bytes in a string column are still base64 where a table adds fields. It makes string columns for bytes, so marking them would refuse every later write of that field.
-Marking unknown fields too would change a retry's text when its column is added or dropped. The cure is a way for clients to tell a new field's type.
-This and the smaller faults are in the README.
+At first, bytes in a string column stayed base64 where a table adds fields. It made string columns for bytes, so marking them would have refused every later write of that field.
+Marking unknown fields too would change a retry's text when its column is added or dropped. So both clients now refuse a write that would add a field of bytes, times or decimals, and say to add the column.
+They do so even where bad rows are rescued, and first have the node compare the write, so that a retry stays a duplicate. Bytes in a string column are then marked in every table.
+A way for clients to tell a new field's type would be kinder, and was not built.
+
+The smaller faults are in the README.
 
 ## Held
 

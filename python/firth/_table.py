@@ -4,8 +4,8 @@ from typing import Any
 import pyarrow as pa
 
 from firth._cluster import Cluster, segment
-from firth._errors import FirthError
-from firth._json import as_lines
+from firth._errors import FirthError, invalid
+from firth._json import as_lines, untyped_field
 from firth._rows import DictConverter
 from firth._schemas import to_arrow
 from firth._timeouts import SILENT_S
@@ -44,7 +44,19 @@ class Table:
         return converter.convert(dicts), converter
 
     def as_lines(self, dicts: list[Any]) -> bytes:
-        return as_lines(dicts, self.converter.schema, self._adds_fields)
+        return as_lines(dicts, self.converter.schema)
+
+    def refusal_of(self, dicts: list[Any], misfit: FirthError) -> FirthError | None:
+        """Why dicts that do not fit may not go as JSON either, if they may not."""
+        if not self.takes_misfits:
+            return misfit
+        field = untyped_field(dicts, self.converter.schema) if self._adds_fields else None
+        if field is None:
+            return None
+        return invalid(
+            f"The new field '{field}' holds bytes, a time or a decimal, which would lose its type."
+            " Add the column with its type first"
+        )
 
     def has_rescued(self, write_id: str, dicts: list[Any]) -> bool:
         """Whether it took these dicts under this ID, by rules that it has since given up."""

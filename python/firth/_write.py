@@ -72,10 +72,11 @@ class Write:
             try:
                 converted, converter = table.convert(rows)
             except FirthError as misfit:
-                if misfit.code != "invalid" or not (
-                    table.takes_misfits or table.has_rescued(write_id, rows)
-                ):
+                if misfit.code != "invalid":
                     raise
+                refusal = table.refusal_of(rows, misfit)
+                if refusal and not table.has_rescued(write_id, rows):
+                    raise refusal from None
                 lines = table.as_lines(rows)
                 require_small(size := len(lines), _WRITE_BYTES)
                 return cls(write_id, pa.record_batch({}), size, 0, 0, None, end, size, lines=lines)
@@ -114,10 +115,9 @@ class Write:
         try:
             self.batch = converter.convert(self.dicts.rows()).combine_chunks().to_batches()[0]
         except FirthError as misfit:
-            if table.takes_misfits:
+            self.misfit = table.refusal_of(self.dicts.rows(), misfit)
+            if not self.misfit:
                 self.turn_to_json(table)
-            else:
-                self.misfit = misfit
             return
         self.size = pa.ipc.get_record_batch_size(self.batch)
         self.revision, self.checksum = converter.revision, converter.checksum

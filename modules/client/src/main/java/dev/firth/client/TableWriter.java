@@ -187,16 +187,35 @@ public final class TableWriter {
     try {
       copies.forEach(builder::addCopy);
     } catch (FirthException misfit) {
-      if (misfit.code() != ErrorCode.INVALID
-          || IoThread.isCurrent()
-          || !(layout().takesMisfits() || wasRescued(id, copies))) {
+      if (misfit.code() != ErrorCode.INVALID || IoThread.isCurrent()) {
         throw misfit;
+      }
+      FirthException refusal = refusalOf(copies, misfit);
+      if (refusal != null && !wasRescued(id, copies)) {
+        throw refusal;
       }
       outbox.awaitEarlier();
       return CompletableFuture.completedFuture(
           new JsonWrite(table, api, id == null ? nextId() : id, copies).send());
     }
     return id == null ? write(builder.build()) : write(id, builder.build());
+  }
+
+  /** Why rows that do not fit may not go as JSON either, if they may not. */
+  private @Nullable FirthException refusalOf(List<Object> rows, FirthException misfit) {
+    if (!layout().takesMisfits()) {
+      return misfit;
+    }
+    String field = layout().jsonLines().untypedField(rows);
+    if (field == null) {
+      return null;
+    }
+    return new FirthException(
+        ErrorCode.INVALID,
+        "The new field '"
+            + field
+            + "' holds bytes, a time or a decimal, which would lose its type."
+            + " Add the column with its type first");
   }
 
   /** Whether the table took these rows under this ID, by rules that it has since given up. */

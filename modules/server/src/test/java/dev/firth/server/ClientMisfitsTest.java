@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.client.FirthClient;
 import dev.firth.client.TableWriter;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +18,8 @@ import org.junit.jupiter.api.Timeout;
 /** Rows that do not fit a table which rescues them. The Java client sends those as JSON. */
 @Timeout(120)
 final class ClientMisfitsTest {
+  record Stop(Instant leftAt, int doors) {}
+
   @Test
   void noValueIsChangedAndARetryOutlivesTheRules() throws Exception {
     try (TestCluster cluster = new TestCluster(1, null);
@@ -51,6 +56,55 @@ final class ClientMisfitsTest {
         assertThatThrownBy(() -> strict.write("w:2", rows).join())
             .hasMessageContaining("no such column");
       }
+    }
+  }
+
+  @Test
+  void aTableThatAddsFieldsGivesNoValueAnotherType() throws Exception {
+    try (TestCluster cluster = new TestCluster(1, null);
+        FirthClient client = cluster.client(0, null)) {
+      String columns =
+          "robot string, note string, frames map<string, binary>,"
+              + " stops list<struct<left_at timestamptz>>, poses map<string, struct<x double>>";
+      client.catalog().createTable("t.misfits", columns, "robot", 1);
+      setUnknownFields(cluster, "rescue");
+      TableWriter table = client.table("t.misfits");
+      List<?> rescued = List.of(Map.of("robot", "r", "scan", new byte[3]));
+      assertThat(table.write("w:1", rescued).join().duplicateRows()).isZero();
+      setUnknownFields(cluster, "add");
+
+      assertThatThrownBy(
+              () -> table.write(List.of(Map.of("robot", "r", "note", new byte[3]))).join())
+          .hasMessageContaining("column 'note");
+      Map<String, Object> untyped =
+          Map.of(
+              "scan", new byte[3],
+              "scans", List.of(ByteBuffer.allocate(3)),
+              "seen", Instant.EPOCH,
+              "bill", Map.of("price", new BigDecimal("0.10")),
+              "stops", List.of(Map.of("day", LocalDate.EPOCH)),
+              "poses", Map.of("arm", Map.of("seen", Instant.EPOCH)));
+      untyped.forEach(
+          (name, value) ->
+              assertThatThrownBy(
+                      () -> table.write("w:2", List.of(Map.of("robot", "r", name, value))).join())
+                  .hasMessageContainingAll("new field '" + name, "Add the column with its type"));
+      assertThat(table.write("w:1", rescued).join().duplicateRows()).isOne();
+
+      Map<String, Object> typed =
+          Map.of(
+              "robot",
+              "r",
+              "frames",
+              Map.of("front", new byte[3]),
+              "stops",
+              List.of(new Stop(Instant.EPOCH, 2)),
+              "speed",
+              1.5);
+      assertThat(table.write("w:2", List.of(typed)).join().duplicateRows()).isZero();
+      assertThat(table.reloadLayout().columns())
+          .contains("speed")
+          .doesNotContain("scan", "scans", "seen", "bill");
     }
   }
 

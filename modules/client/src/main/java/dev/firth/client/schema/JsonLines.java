@@ -51,6 +51,50 @@ public final class JsonLines {
     return RowWriter.utf8(lines.toString());
   }
 
+  /** The path of a field that the table would add, and whose JSON would give it another type. */
+  public @Nullable String untypedField(Collection<?> rows) {
+    return addsFields ? untypedAmong(rows, schema, "") : null;
+  }
+
+  private @Nullable String untypedAmong(Collection<?> items, JsonNode type, String path) {
+    for (Object item : items) {
+      String found = untypedIn(item, type, path);
+      if (found != null) {
+        return found;
+      }
+    }
+    return null;
+  }
+
+  /** The type is missing inside a new field. */
+  private @Nullable String untypedIn(@Nullable Object value, JsonNode type, String path) {
+    boolean isNew = type.isMissingNode();
+    if (value == null) {
+      return null;
+    } else if (value instanceof byte[]
+        || value instanceof ByteBuffer
+        || value instanceof Temporal
+        || value instanceof BigDecimal) {
+      return isNew ? path : null;
+    } else if (value instanceof Record record) {
+      return untypedIn(RecordValues.of(record), type, path);
+    } else if ((value instanceof Collection || value.getClass().isArray())
+        && (isNew || type.has("element"))) {
+      return untypedAmong(Containers.asCollection(value), type.path("element"), path);
+    } else if (value instanceof Map<?, ?> map
+        && (isNew || type.has("fields") || type.has("value"))) {
+      for (Map.Entry<?, ?> entry : map.entrySet()) {
+        String name = nameOfMember(map, entry.getKey());
+        String inner = path.isEmpty() ? name : path + "." + name;
+        String found = untypedIn(entry.getValue(), typeOfMember(type, name), inner);
+        if (found != null) {
+          return found;
+        }
+      }
+    }
+    return null;
+  }
+
   /** A value that would be misread goes inside an object, so that the node finds its row bad. */
   private JsonNode marked(@Nullable Object value, JsonNode type) {
     JsonNode tree = tree(value, type);
@@ -61,8 +105,7 @@ public final class JsonLines {
   /** What the value is, if a column of this type would take its JSON for another value. */
   private @Nullable String misreadKind(Object value, String type) {
     if (value instanceof byte[] || value instanceof ByteBuffer) {
-      // A table that adds fields makes string columns for bytes.
-      return type.equals("string") && !addsFields ? "bytes" : null;
+      return type.equals("string") ? "bytes" : null;
     } else if (value instanceof CharSequence) {
       return type.equals("binary") || type.startsWith("fixed") ? "text" : null;
     } else if (value instanceof Temporal) {
@@ -122,15 +165,19 @@ public final class JsonLines {
     Map<String, JsonNode> sorted = new TreeMap<>();
     map.forEach(
         (key, item) -> {
-          JsonNode given = tree(key, NO_TYPE);
-          String name = given.isValueNode() ? given.asText() : given.toString();
-          boolean asGiven = !(map instanceof RecordValues) || columns.contains(name);
-          String column = asGiven ? name : RecordValues.inSnakeCase(name);
-          if (key == null || sorted.put(column, marked(item, typeOfMember(type, column))) != null) {
+          String name = nameOfMember(map, key);
+          if (key == null || sorted.put(name, marked(item, typeOfMember(type, name))) != null) {
             throw new FirthException(ErrorCode.INVALID, "A key is null or given twice: " + name);
           }
         });
     return JSON.objectNode().setAll(sorted);
+  }
+
+  private String nameOfMember(Map<?, ?> map, @Nullable Object key) {
+    JsonNode given = tree(key, NO_TYPE);
+    String name = given.isValueNode() ? given.asText() : given.toString();
+    boolean asGiven = !(map instanceof RecordValues) || columns.contains(name);
+    return asGiven ? name : RecordValues.inSnakeCase(name);
   }
 
   private static String text(Object value) {
