@@ -11,6 +11,7 @@ Release 0.3.0 (4b9a68b3) and a candidate ran in turn, three times each. "Host wa
 ## `fleet`, at 75da0b82
 
 `bin/firth bench workloads/fleet.json --report r.json --logs logs`. Handovers are the lines with "Handed over" in the nodes' logs.
+This build is older than d97f813c, which gets round a slow part of the store. `fleet` was not run here with that change; the gateways below were.
 
 | Build | Host wait, s | Promises | Counts | MB/s | Node cores | MB/s per core | Client cores | Ack p50, p99, max, s | Visible p99, max, s | Puts, gets a second | Most owners | Handovers | Busiest threads, cores |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|
