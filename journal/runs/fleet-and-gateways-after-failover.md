@@ -80,3 +80,14 @@ In three of those five runs of `pause`, only 21 to 29 MB of 41 were acknowledged
 ## Not run
 
 There was no time for `small-events`, `gateways/overload`, or repeats of UUIDs. `fleet-gateways` was [last run at 11c20a00](../decisions/cheaper-bundles.md).
+
+## `fleet` again, with the changes for a slow store
+
+ac91e9fd in turn with 0.3.0, on another such machine. Every run kept every promise.
+
+| Build | MB/s | MB/s for each core | Longest ack, s | Counted |
+|---|---|---|---|---|
+| 0.3.0 | 1,468, 1,500, 1,504 | 118, 126, 122 | 7.5, 3.3, 6.3 | The second |
+| ac91e9fd | 1,444, 1,500, 1,501 | 104, 106, 110 | 6.9, 5.4, 3.1 | None |
+
+That is 13% less again. Upkeep took 1.1 cores. Whether the machine or the later commits make the difference from 7% is not known.
