@@ -45,6 +45,6 @@ A call is now sent again unless the link is still answering earlier ones. That l
 
 ## Not done
 
-Of 10,000 further seeds at c8d530bd, -9861 misses the 15 s. In -7991, where a segment is corrupt, an heir hands a bucket on with 26 rows though the checker counts 22. Neither cause is known.
+Of 10,000 further seeds at c8d530bd, -9861 misses the 15 s, which was not traced, and -7991 found [a hidden abort](../bugs/abort-in-a-damaged-segment.md).
 
 A node that is full still moves buckets at once. On a machine where all nodes are starved, that moved buckets 18 to 64 times in one run, and each move stalls the table's gateways.

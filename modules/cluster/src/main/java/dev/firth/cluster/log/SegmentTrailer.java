@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.firth.runtime.Crc;
 import dev.firth.store.Blob;
 import dev.firth.store.Storage;
-import dev.firth.wire.Basis;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
@@ -140,10 +139,7 @@ final class SegmentTrailer {
       // A table with only notes here is stopped as well, through its first bucket.
       List<Entry> unknown =
           BitSet.valueOf(buckets.length == 0 ? new byte[] {1} : buckets).stream()
-              .mapToObj(
-                  bucket ->
-                      new Entry(
-                          bucket, 1, Entry.UNKNOWN_OFFSET, 0, 0, Basis.NO_SPEC, 0, 0, 0, 0, ""))
+              .mapToObj(Entry::unknown)
               .toList();
       parts.add(
           new Part(
