@@ -65,9 +65,21 @@ public final class Checksums {
 
   static void verify(String key, byte[] object) {
     int at = digitsAt(object);
-    if (at >= 0 && !holds(object, at, digits(object, at))) {
+    if (at < 0 ? hasDamagedLabel(object) : !holds(object, at, digits(object, at))) {
       throw DamagedException.corrupt(key, "it fails its checksum");
     }
+  }
+
+  /**
+   * Whether a record that seems to have no checksum would pass one, were its field's name right.
+   */
+  private static boolean hasDamagedLabel(byte[] object) {
+    int at = object.length - JSON_END.length - DIGITS;
+    if (at < JSON_LABEL.length || !holds(object, 0, JSON_START)) {
+      return false;
+    }
+    byte[] mended = ByteBuffer.wrap(object.clone()).put(at - JSON_LABEL.length, JSON_LABEL).array();
+    return holds(mended, at, digits(mended, at));
   }
 
   /** Where the object's checksum is, or -1. */
