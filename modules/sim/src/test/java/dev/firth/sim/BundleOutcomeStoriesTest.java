@@ -7,6 +7,7 @@ import static dev.firth.sim.Story.FOREVER;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.cluster.log.Segment;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
@@ -113,6 +114,35 @@ final class BundleOutcomeStoriesTest {
     stage.end("an abort lowers later offsets", shares);
   }
 
+  /** The coordinator has forgotten the abort, and the segment has no rows of the table. */
+  @Stories
+  void aDamagedSegmentHoldsUpEveryBucketOfTheAbortThatItNotes(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    Host owner = stage.owners.getLast();
+    String log = "logs/" + owner.node().status().self().id();
+    Predicate<String> notesAbort =
+        key -> new String(store(story).peek(key), ISO_8859_1).contains("\"abort\"");
+    Write[] shares = stage.loggedByAllButOne(20_000);
+    // So the owner keeps the aborted part, and the write is not logged again behind it.
+    story.faults.hold(Story.at(owner, Step.HOLDINGS), FOREVER);
+    story.faults.hold(request -> Step.of(request) == Step.CLAIM, 6_000);
+    story.faults.crash(stage.owners.getFirst(), 30_000);
+    story.until(() -> store(story).keysUnder(log).stream().anyMatch(notesAbort));
+    String key = store(story).keysUnder(log).stream().filter(notesAbort).findAny().orElseThrow();
+
+    story.faults.hold(Story.at(owner, Step.HEARTBEAT), FOREVER);
+    story.world.run(400);
+    story.faults.corrupt(key, Segment.HEADER_BYTES, FOREVER);
+    story.faults.crash(owner, 500);
+    story.faults.hold(
+        request -> Step.of(request) == Step.SEAL && request.key().startsWith(log), 12_000);
+
+    story.world.run(A_WHILE_MS);
+    assertThat(Damages.damage(story)).anyMatch(damage -> damage.object().equals(key));
+    Damages.endWith(story, shares);
+  }
+
   @Stories
   void heirsAbortItIfTheCoordinatorDiesToo(long seed) {
     Stage stage = new Stage(seed);
@@ -192,8 +222,7 @@ final class BundleOutcomeStoriesTest {
     story.faults.cutFromStore(BundleOutcomeStoriesTest::isVerdict, true, FOREVER);
     story.until(() -> store(story).peek(key) != null);
     story.faults.heal();
-    // A flip in the name of the checksum's field would leave a record that is read unchecked.
-    story.faults.corrupt(key, 20, FOREVER);
+    story.faults.corrupt(key, FOREVER);
 
     story.world.run(A_WHILE_MS);
 

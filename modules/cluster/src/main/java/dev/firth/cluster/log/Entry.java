@@ -2,7 +2,6 @@ package dev.firth.cluster.log;
 
 import dev.firth.ids.Digest;
 import dev.firth.ids.Sighting;
-import dev.firth.wire.Basis;
 import dev.firth.wire.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -38,10 +37,6 @@ public record Entry(
   public static final long NO_DIGEST = 0;
 
   static final int MAX_BYTES = 44 + Limits.WRITE_ID_BYTES;
-
-  static Entry unknown(int bucket) {
-    return new Entry(bucket, 1, UNKNOWN_OFFSET, 0, 0, Basis.NO_SPEC, 0, 0, 0, 0, "");
-  }
 
   public long endOffset() {
     return offset + rowCount;

@@ -3,9 +3,7 @@ package dev.firth.cluster.log;
 import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +24,6 @@ public record Part(
     long position,
     int length,
     List<Entry> entries) {
-
-  /** This unreadable part, standing for unknown shares in these buckets too. */
-  public Part alsoUnreadableIn(Set<Integer> buckets) {
-    List<Entry> all =
-        Stream.concat(entries.stream(), buckets.stream().map(Entry::unknown)).distinct().toList();
-    return new Part(table, ref, loggedWallMs, throughWallMs, note, round, position, length, all);
-  }
 
   public PartId id() {
     return ref.id();

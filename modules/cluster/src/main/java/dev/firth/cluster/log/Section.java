@@ -40,6 +40,9 @@ public final class Section {
     this.table = table;
     this.ref = new PartRef(id, Map.of());
     this.note = note;
+    if (note != null && note.abort() instanceof Note.Abort abort) {
+      abort.rows().keySet().forEach(buckets::set);
+    }
   }
 
   /** {@code digest} is that of the whole write, or {@link Entry#NO_DIGEST} if this is all of it. */
@@ -184,6 +187,7 @@ public final class Section {
     return memoryBytes;
   }
 
+  /** Those that it has entries in, or takes entries back from. */
   BitSet buckets() {
     return buckets;
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.firth.runtime.Crc;
 import dev.firth.store.Blob;
 import dev.firth.store.Storage;
+import dev.firth.wire.Basis;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
@@ -19,9 +20,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Says once more which buckets have rows in a segment. It ends that segment, and the next repeats
- * it. It is read only when the index is corrupt or the segment missing. Without it, every bucket of
- * the segment's writer would have to stop.
+ * Says once more which buckets a segment changes. It ends that segment, and the next repeats it. It
+ * is read only when the index is corrupt or the segment missing. Without it, every bucket of the
+ * segment's writer would have to stop.
  */
 final class SegmentTrailer {
   /** The trailer ends with its segment's slot, its own length and its checksum. */
@@ -136,10 +137,13 @@ final class SegmentTrailer {
           new TableRef(new UUID(in.getLong(), in.getLong()), TableName.parse(Segment.getText(in)));
       byte[] buckets = new byte[in.getShort()];
       in.get(buckets);
-      // A table with only notes here is stopped as well, through its first bucket.
+      // Only a bundle began here. The first bucket stands in, so that the damage is reported.
       List<Entry> unknown =
           BitSet.valueOf(buckets.length == 0 ? new byte[] {1} : buckets).stream()
-              .mapToObj(Entry::unknown)
+              .mapToObj(
+                  bucket ->
+                      new Entry(
+                          bucket, 1, Entry.UNKNOWN_OFFSET, 0, 0, Basis.NO_SPEC, 0, 0, 0, 0, ""))
               .toList();
       parts.add(
           new Part(

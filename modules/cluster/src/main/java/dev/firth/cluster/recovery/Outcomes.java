@@ -19,8 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -74,7 +72,7 @@ final class Outcomes {
    * be committed is looked up, as the log may be erased only once that outcome is on the store.
    */
   CompletableFuture<List<Part>> counted(TableRef table, List<Part> logged) {
-    List<Part> parts = withHiddenAborts(withoutNotedAborts(logged));
+    List<Part> parts = withoutNotedAborts(logged);
     long untilMs = context.loop().nowMs() + Timing.SLOW_TAKEOVER_MS;
     CompletableFuture<List<Boolean>> outcomes =
         Futures.map(
@@ -193,19 +191,6 @@ final class Outcomes {
       }
     }
     return parts;
-  }
-
-  /** A damaged segment may note the abort of any part before it, so it holds their buckets up. */
-  private static List<Part> withHiddenAborts(List<Part> parts) {
-    Set<Integer> inDoubt = new TreeSet<>();
-    List<Part> widened = new ArrayList<>(parts.size());
-    for (Part part : parts) {
-      if (part.tentative() != null) {
-        part.entries().forEach(entry -> inDoubt.add(entry.bucket()));
-      }
-      widened.add(part.isUnreadable() ? part.alsoUnreadableIn(inDoubt) : part);
-    }
-    return widened;
   }
 
   /** A bundle may be stamped earlier than the part before it, which then stands for both. */
