@@ -6,6 +6,8 @@ import dev.firth.cluster.bundle.Bundles;
 import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.flush.InheritedRows;
 import dev.firth.cluster.flush.TableFlusher;
+import dev.firth.cluster.follow.BucketReader;
+import dev.firth.cluster.follow.LogReader;
 import dev.firth.cluster.membership.ClusterIdentity;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.Heartbeat;
@@ -144,6 +146,10 @@ public final class Cluster implements Writes, Owners {
 
   public Tables tables() {
     return tables;
+  }
+
+  public BucketReader reader() {
+    return new LogReader(world.loop(), known, tables.committedRows());
   }
 
   public ClusterIdentity identity() {

@@ -4,6 +4,7 @@ import dev.firth.cluster.BucketMap;
 import dev.firth.cluster.Cluster;
 import dev.firth.cluster.NodeStatus;
 import dev.firth.cluster.Writes;
+import dev.firth.cluster.follow.BucketReader;
 import dev.firth.cluster.membership.ClusterIdentity;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.time.ClusterClock;
@@ -122,6 +123,10 @@ public final class Node {
 
   public Writes writes() {
     return cluster;
+  }
+
+  public BucketReader reader() {
+    return cluster.reader();
   }
 
   public ApiHandler catalog() {

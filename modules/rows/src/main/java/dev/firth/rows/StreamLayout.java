@@ -2,6 +2,7 @@ package dev.firth.rows;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.firth.rows.format.Field;
 import dev.firth.wire.Basis;
 import dev.firth.wire.Home;
 import java.util.Collection;
@@ -121,6 +122,12 @@ public record StreamLayout(
   /** How the bucket key is spelled in a write ID. */
   public Home.KeyText keyText() {
     return Home.KeyText.ofType(schema().findType(keyFieldId).toString());
+  }
+
+  /** A row of one of the schemas, compiled for reading it in the row format. */
+  public Field row(int ofSchemaId) {
+    Schema schema = requireNonNull(schemas.get(ofSchemaId), "the rows' schema");
+    return Field.row(RowSchema.writtenColumns(schema), PartitionSpec.unpartitioned());
   }
 
   /** The current schema. */

@@ -13,6 +13,7 @@ import java.util.List;
  * @param doubling whether its buckets are being closed, to be doubled
  * @param inferredColumns whether an import chose its columns' types from a sample
  * @param minOwners the fewest nodes that it is to be spread over, if there are so many
+ * @param starts for each bucket, the offset at which it began. Empty while all began at 0.
  */
 public record StreamTable(
     TableRef ref,
@@ -22,17 +23,33 @@ public record StreamTable(
     int firstBuckets,
     boolean doubling,
     boolean inferredColumns,
-    int minOwners) {
+    int minOwners,
+    List<Long> starts) {
   /** A table with fewer buckets is taken to be quiet, and starts on one node. */
   public static final int SPREAD_FROM_BUCKETS = 16;
 
   public StreamTable(TableRef ref, StreamLayout layout, String dataPrefix, List<Long> committed) {
-    this(ref, layout, dataPrefix, committed, layout.buckets(), false, false, 1);
+    this(ref, layout, dataPrefix, committed, layout.buckets(), false, false, 1, List.of());
   }
 
   /** A head from before a doubling holds nothing of the buckets that it lacks. */
   public long committed(int bucket) {
     return bucket < committed.size() ? committed.get(bucket) : 0;
+  }
+
+  /**
+   * The offset of a bucket's first row. One that a doubling made goes on from where its parent then
+   * ended. Releases up to 0.3.0 did not record that, so their buckets give 0.
+   */
+  public long start(int bucket) {
+    return bucket < starts.size() ? starts.get(bucket) : 0;
+  }
+
+  /** The bucket that had this one's keys below its {@link #start}, or -1 if there is none. */
+  public int parent(int bucket) {
+    return bucket < firstBuckets
+        ? -1
+        : bucket - firstBuckets * Integer.highestOneBit(bucket / firstBuckets);
   }
 
   /** Whether both are one table, with the same revision and buckets. */
@@ -44,7 +61,15 @@ public record StreamTable(
 
   public StreamTable with(StreamLayout other) {
     return new StreamTable(
-        ref, other, dataPrefix, committed, firstBuckets, doubling, inferredColumns, minOwners);
+        ref,
+        other,
+        dataPrefix,
+        committed,
+        firstBuckets,
+        doubling,
+        inferredColumns,
+        minOwners,
+        starts);
   }
 
   /** Whether it starts on several nodes. */

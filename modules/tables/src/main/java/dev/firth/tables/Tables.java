@@ -88,6 +88,10 @@ public final class Tables {
     return streams;
   }
 
+  public CommittedRows committedRows() {
+    return new NoCommittedRows(streams);
+  }
+
   public ImportTables imports() {
     return imports;
   }

@@ -17,6 +17,10 @@ public enum ErrorCode {
   /** A write ID came back with different rows. */
   ID_REUSED(422, false),
 
+  /** A read asked for an offset below the bucket's earliest. */
+  OFFSET_NOT_KEPT(410, false),
+  /** A read asked for an offset that the bucket has not reached. */
+  OFFSET_BEYOND_END(416, false),
   /** The node, or this table's share of it, is full for now. */
   OVERLOADED(429, true),
   /** A bug or corrupt data. The outcome is unknown, so a retry must keep its ID. */

@@ -254,6 +254,7 @@ public final class Streams implements StreamTables {
                     progress.buckets() >> progress.doublings(),
                     progress.doubling(),
                     Boolean.parseBoolean(found.properties().get(ImportTables.INFERRED_PROPERTY)),
-                    StreamRules.minOwners(found.properties())));
+                    StreamRules.minOwners(found.properties()),
+                    progress.starts()));
   }
 }

@@ -1,6 +1,8 @@
 package dev.firth.tables.head;
 
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
@@ -19,19 +21,25 @@ import java.util.stream.Stream;
  * @param doublings how often the buckets have been doubled
  * @param doubling whether they are being closed, to be doubled once more
  * @param dropping whether that doubling ends in a drop, which thus finds every row committed
+ * @param starts for each bucket, the offset at which it began. Empty until a doubling.
  */
 public record Progress(
     List<Long> offsets,
     List<Long> throughMs,
     @JsonInclude(NON_DEFAULT) int doublings,
     @JsonInclude(NON_DEFAULT) boolean doubling,
-    @JsonInclude(NON_DEFAULT) boolean dropping) {
+    @JsonInclude(NON_DEFAULT) boolean dropping,
+    @JsonInclude(NON_EMPTY) List<Long> starts) {
   public static final String OFFSETS = "firth.offsets";
   public static final String COMPLETE_THROUGH = "firth.complete-through-ms";
   public static final String CUT = "firth.cut";
 
+  public Progress {
+    starts = requireNonNullElse(starts, List.of());
+  }
+
   public Progress(List<Long> offsets, List<Long> throughMs) {
-    this(offsets, throughMs, 0, false, false);
+    this(offsets, throughMs, 0, false, false, List.of());
   }
 
   public static Progress start(int buckets, long nowMs) {
@@ -44,15 +52,15 @@ public record Progress(
 
   /** The same buckets, at the offsets and times of the other. */
   public Progress advancedTo(Progress other) {
-    return new Progress(other.offsets, other.throughMs, doublings, doubling, dropping);
+    return new Progress(other.offsets, other.throughMs, doublings, doubling, dropping, starts);
   }
 
   public Progress beginDoubling() {
-    return new Progress(offsets, throughMs, doublings, true, dropping);
+    return new Progress(offsets, throughMs, doublings, true, dropping, starts);
   }
 
   public Progress beginDropping() {
-    return new Progress(offsets, throughMs, doublings, true, true);
+    return new Progress(offsets, throughMs, doublings, true, true, starts);
   }
 
   /** How many buckets may have records. A doubling writes the new ones' before it ends. */
@@ -62,7 +70,14 @@ public record Progress(
 
   /** Bucket b has become b and b + N, and both go on from where it ended. */
   public Progress doubled() {
-    return new Progress(twice(offsets), twice(throughMs), doublings + 1, false, dropping);
+    List<Long> lower = starts.isEmpty() ? Collections.nCopies(buckets(), 0L) : starts;
+    return new Progress(
+        twice(offsets),
+        twice(throughMs),
+        doublings + 1,
+        false,
+        dropping,
+        Stream.concat(lower.stream(), offsets.stream()).toList());
   }
 
   private static List<Long> twice(List<Long> values) {

@@ -1,0 +1,49 @@
+package dev.firth.cluster.follow;
+
+import dev.firth.tables.BucketPage;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads buckets' logs by offset, on any node. It gives only rows that are durable and decided. Used
+ * on the loop.
+ *
+ * <p>A call fails with {@link ErrorCode#STALE_TABLE} once its table has been dropped, even if
+ * another has the name, and with {@link ErrorCode#NOT_FOUND} for a bucket that the table lacks. Any
+ * other code whose {@link ErrorCode#retry} is true means that the same call may succeed later.
+ */
+public interface BucketReader {
+  /** The most bytes of rows that a read gives, unless one row is larger. */
+  int MAX_BYTES = 8 << 20;
+
+  long MAX_WAIT_MS = 30_000;
+
+  /** The table that has this name, by a head that is read after the call. */
+  CompletableFuture<StreamTable> table(TableName name);
+
+  /**
+   * The rows from an offset on, all in the current schema of the page's table. It answers as soon
+   * as there is one, and with an empty page after {@code waitMs}. Fails with {@link
+   * ErrorCode#OFFSET_NOT_KEPT} or {@link ErrorCode#OFFSET_BEYOND_END}, and with {@link
+   * ErrorCode#OVERLOADED} while this node has too many reads. Cancelling the result ends the wait.
+   *
+   * @param maxBytes in the row format. One row is given however large it is.
+   */
+  CompletableFuture<BucketPage> read(
+      TableRef table, int bucket, long offset, int maxBytes, long waitMs);
+
+  /** The lowest offset that can be read. */
+  CompletableFuture<Long> earliest(TableRef table, int bucket);
+
+  /** An offset that the bucket has reached, and that is above every row acknowledged so far. */
+  CompletableFuture<Long> latest(TableRef table, int bucket);
+
+  /**
+   * Where to start so as to miss no row that was logged at or after a time. Some earlier rows may
+   * come first.
+   */
+  CompletableFuture<Long> offsetAt(TableRef table, int bucket, long timeMs);
+}

@@ -1,0 +1,31 @@
+package dev.firth.tables;
+
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.TableRef;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The part of buckets' logs that is in tables' files. Any node can read it. Used on the loop.
+ *
+ * <p>Each call goes by a head that is read after it, and fails with {@link ErrorCode#STALE_TABLE}
+ * if the table has been dropped.
+ */
+public interface CommittedRows {
+  /**
+   * The rows from an offset on, each run in any of the table's schemas. The page's {@code end} is
+   * the bucket's committed offset, or {@code offset} if that is higher. Below the committed offset,
+   * its {@code next} is always above {@code offset}. Fails with {@link BucketPage#notKept}.
+   *
+   * @param maxBytes in the row format. One row is given however large it is.
+   */
+  CompletableFuture<BucketPage> read(TableRef table, int bucket, long offset, int maxBytes);
+
+  /** The lowest offset that can be read. It is never below {@link StreamTable#start}. */
+  CompletableFuture<Long> earliest(TableRef table, int bucket);
+
+  /**
+   * An offset, from the earliest to the committed one, below which every row was logged before a
+   * time. It is as high as the table's history can show.
+   */
+  CompletableFuture<Long> offsetAt(TableRef table, int bucket, long timeMs);
+}
