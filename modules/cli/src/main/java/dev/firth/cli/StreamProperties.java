@@ -1,6 +1,7 @@
 package dev.firth.cli;
 
 import dev.firth.rows.StreamLayout;
+import dev.firth.rows.WriteRules;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,18 @@ final class StreamProperties {
   static Map<String, String> ofNewTable(
       Map<String, String> set, @Nullable String key, @Nullable Integer buckets) {
     Map<String, String> all = join(set, key, buckets);
-    if (buckets != null && !all.containsKey(StreamLayout.KEY_PROPERTY)) {
+    if (buckets != null && !StreamLayout.takesStreams(all)) {
       throw new IllegalArgumentException("--buckets needs --key");
+    }
+    return all;
+  }
+
+  /** Those of --set, with the two that --kafka stands for if it is given. */
+  static Map<String, String> withKafka(Map<String, String> set, @Nullable String values) {
+    Map<String, String> all = new TreeMap<>(set);
+    if (values != null) {
+      add(all, "--kafka", WriteRules.KAFKA_VALUE, values);
+      add(all, "--kafka, which sets", WriteRules.BUCKETING, WriteRules.BY_PRODUCER);
     }
     return all;
   }

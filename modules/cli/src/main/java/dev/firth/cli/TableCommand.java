@@ -5,6 +5,8 @@ import dev.firth.cli.table.TableSummary;
 import dev.firth.client.Catalog;
 import dev.firth.client.FirthClient;
 import dev.firth.importer.schema.Partitioning;
+import dev.firth.rows.KafkaColumns;
+import dev.firth.rows.WriteRules;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
@@ -96,9 +98,17 @@ final class TableCommand {
   static final class Create extends TableStep {
     @Parameters(
         index = "1",
+        arity = "0..1",
         paramLabel = "COLUMNS",
-        description = "Names and types, as in SQL; or an Iceberg schema in JSON.")
+        description =
+            "Names and types, as in SQL; or an Iceberg schema in JSON. Optional with --kafka.")
     String columns = "";
+
+    @Option(
+        names = "--kafka",
+        paramLabel = "json|raw",
+        description = "Take Kafka's producers, and read their values so. It needs no --key.")
+    @Nullable String kafkaValues;
 
     @Option(
         names = "--key",
@@ -123,7 +133,15 @@ final class TableCommand {
 
     @Override
     void run(FirthClient client) {
-      Map<String, String> all = StreamProperties.ofNewTable(properties, key, buckets);
+      Map<String, String> all =
+          StreamProperties.ofNewTable(
+              StreamProperties.withKafka(properties, kafkaValues), key, buckets);
+      if (columns.isBlank() && WriteRules.of(all).producersChooseBuckets()) {
+        columns = KafkaColumns.KEY + " binary";
+      } else if (columns.isBlank()) {
+        throw new IllegalArgumentException(
+            "Give the table's COLUMNS, such as 'id long, name string'");
+      }
       if (key != null) {
         Catalog.streamProperties(key, 4).forEach(all::putIfAbsent);
       }

@@ -135,6 +135,17 @@ final class Batch {
     return null;
   }
 
+  /** The highest number here of the key's writer, or 0. */
+  long highestNumber(IdKey key) {
+    long highest = 0;
+    for (int at = 0; at < size * STRIDE; at += STRIDE) {
+      if (entries[at + HIGH] == key.high() && entries[at + LOW] == key.low()) {
+        highest = Math.max(highest, entries[at + NUMBER]);
+      }
+    }
+    return highest;
+  }
+
   /** It has only the writes in the last one's schema, which are nearly always all. */
   DigestTable toDigestTable() {
     if (IntStream.range(0, size)

@@ -40,6 +40,15 @@ final class BlockCursor extends Cursor {
         && key.number() <= cursor.last;
   }
 
+  /** The highest number in the block of the key's writer, or 0. */
+  static long highestNumber(byte[] block, IdKey key) {
+    BlockCursor cursor = near(block, new IdKey(key.high(), key.low(), Long.MAX_VALUE));
+    do {
+      cursor.next();
+    } while (cursor.in.position() < cursor.entryEnd);
+    return cursor.high == key.high() && cursor.low == key.low() ? cursor.last : 0;
+  }
+
   @Override
   boolean next() {
     if (in.position() == entryEnd) {

@@ -1,5 +1,7 @@
 package dev.firth.ids;
 
+import java.util.concurrent.CompletableFuture;
+
 /** Every write ID that one bucket has accepted. Used on the loop. */
 public interface BucketIds {
   /** See {@link IdSnapshot#homed}. */
@@ -12,6 +14,12 @@ public interface BucketIds {
    * Sighting#LONG_AGO}. It can answer {@link Sighting.Pending} more than once.
    */
   Sighting recall(String id);
+
+  /**
+   * The highest number that the writer of this numbered ID has, or 0 if it has none. An ID that is
+   * added after the call does not count.
+   */
+  CompletableFuture<Long> highestNumber(String id);
 
   /**
    * Keeps what is known of an ID until the action that this returns is run. A write that waits

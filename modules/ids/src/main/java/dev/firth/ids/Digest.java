@@ -44,6 +44,15 @@ public record Digest(int schemaId, Kind kind, long value, int buckets) {
     return kind.of(rows) == value;
   }
 
+  /**
+   * A Kafka producer needs the offset of a repeat, however old. So the digest of its batch is the
+   * hash of the records plus the offset. For other records, this gives a number that is almost
+   * surely no offset.
+   */
+  public long offsetOfBatch(long recordsHash) {
+    return value - recordsHash;
+  }
+
   Digest under(int count) {
     return new Digest(schemaId, kind, value, count);
   }

@@ -44,6 +44,11 @@ public sealed interface Sighting {
       this(offset, rowCount, schemaId, xxh64, 0, 0);
     }
 
+    /** See {@link Digest#offsetOfBatch}. */
+    Recent withOffsetInDigest() {
+      return new Recent(offset, rowCount, schemaId, kind, digest + offset, epoch, stub, buckets);
+    }
+
     public Digest toDigest() {
       return new Digest(schemaId, kind, digest, buckets);
     }

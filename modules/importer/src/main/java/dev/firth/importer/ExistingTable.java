@@ -5,6 +5,7 @@ import dev.firth.client.Catalog;
 import dev.firth.importer.schema.Partitioning;
 import dev.firth.importer.schema.TypeText;
 import dev.firth.rows.StreamLayout;
+import dev.firth.rows.WriteRules;
 import dev.firth.tables.ImportTables;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -18,7 +19,12 @@ import org.apache.iceberg.types.Types;
 /** The table that a job adds to, and whether the job may. */
 record ExistingTable(String name, JsonNode metadata) {
   boolean takesStreams() {
-    return metadata.path("properties").has(StreamLayout.KEY_PROPERTY);
+    return metadata.path("properties").has(StreamLayout.KEY_PROPERTY)
+        || metadata
+            .path("properties")
+            .path(WriteRules.BUCKETING)
+            .asText()
+            .equals(WriteRules.BY_PRODUCER);
   }
 
   /**

@@ -43,6 +43,7 @@ public final class Conversion {
   private Bytes out = new Bytes(0);
   private int rowCount;
   private boolean checksEachRow;
+  private boolean together;
 
   /** Whether a row needs only to be encoded. */
   private boolean plain;
@@ -70,7 +71,7 @@ public final class Conversion {
     source.readInto(this);
     if (badRows.isEmpty() || schema.rescuesRows()) {
       try {
-        return schema.split(out, rowCount);
+        return checked();
       } catch (FirthException refusal) {
         if (refusal.code() != ErrorCode.INVALID) {
           throw refusal;
@@ -83,7 +84,16 @@ public final class Conversion {
     if (!badRows.isEmpty() && !schema.rescuesRows()) {
       throw refusal(badRows.size() == 1 ? "" : ". In all, " + badRows.size() + " rows are bad");
     }
-    return schema.split(out, rowCount);
+    return checked();
+  }
+
+  private List<BucketRows> checked() {
+    return together ? schema.together(out, rowCount) : schema.split(out, rowCount);
+  }
+
+  /** Says that the sender has chosen the bucket. {@link #read} then gives one part, in bucket 0. */
+  void keepTogether() {
+    together = true;
   }
 
   /** The rows that {@link #read} has rescued. */
@@ -191,7 +201,7 @@ public final class Conversion {
     salvage.offer(columns.indexOf(WriteRules.BAD_ROW_COLUMN), row.original());
     salvage.offer(columns.indexOf(WriteRules.BAD_REASON_COLUMN), reason.getBytes(UTF_8));
     row.salvage(salvage);
-    if (Home.keyNamedBy(writeId) instanceof String key) {
+    if (!together && schema.isKeyed() && Home.keyNamedBy(writeId) instanceof String key) {
       int index = schema.keyIndex();
       salvage.offer(index, () -> TextValues.write(columns.children[index], key, out));
     }

@@ -40,8 +40,11 @@ final class KeyRuns {
     return bytes;
   }
 
-  /** Takes rows of the given schema until it is full. Returns those that are left, if any. */
-  Run add(Run run, Field source, ByteBuffer rows) {
+  /**
+   * Takes rows of the given schema until it is full. Returns those that are left, if any. In a
+   * table without a key, their bucket stands for it.
+   */
+  Run add(Run run, int bucket, Field source, ByteBuffer rows) {
     int key = source.indexOf(keyFieldId);
     int end = run.firstRow() + run.rowCount();
     int row = run.firstRow();
@@ -49,14 +52,20 @@ final class KeyRuns {
     while (row < end && !isFull()) {
       int start = at;
       int firstRow = row;
-      int keyAt = RowBytes.find(source, rows, at, key);
-      int keyBytes = RowBytes.skip(source.children[key], rows, keyAt) - keyAt;
-      addKey(source.children[key], rows, keyAt);
+      int keyAt = 0;
+      int keyBytes = 0;
+      if (key < 0) {
+        keys.addInteger(bucket);
+      } else {
+        keyAt = RowBytes.find(source, rows, at, key);
+        keyBytes = RowBytes.skip(source.children[key], rows, keyAt) - keyAt;
+        addKey(source.children[key], rows, keyAt);
+      }
       do {
         at = RowBytes.skip(source, rows, at);
       } while (++row < end
           && at - start < RUN_BYTES
-          && sameBytes(rows, keyAt, RowBytes.find(source, rows, at, key), keyBytes));
+          && (key < 0 || sameBytes(rows, keyAt, RowBytes.find(source, rows, at, key), keyBytes)));
       runs.add(new Keyed(run.share(), start, firstRow, row - firstRow, at - start, runs.size()));
       bytes += at - start;
     }

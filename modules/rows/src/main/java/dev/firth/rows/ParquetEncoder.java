@@ -123,7 +123,7 @@ public final class ParquetEncoder {
 
   static StreamLayout unlogged(RowSchema schema) {
     int id = schema.schemaId();
-    return new StreamLayout(Map.of(id, schema.schema()), id, schema.spec(), -1, 1);
+    return new StreamLayout(Map.of(id, schema.schema()), id, schema.spec(), StreamLayout.NO_KEY, 1);
   }
 
   /** Shares arrive with each bucket's in order, so grouping them leaves next to nothing to sort. */
@@ -169,18 +169,18 @@ public final class ParquetEncoder {
   }
 
   private void addSorted(Group group, ParquetFile file, PartitionFinder finder) {
-    file.sortedBy(target.leavesBefore(target.children[target.indexOf(layout.keyFieldId())].name));
+    file.sortedBy(target.leavesBefore(target.children[target.indexOf(layout.sortFieldId())].name));
     KeyRuns section = new KeyRuns(layout.keyFieldId());
     Prefetch prefetch = new Prefetch();
     for (Run whole : group) {
       LoggedRows share = shares.get(whole.share());
       ByteBuffer rows = RowBytes.littleEndian(share.bytes());
       fetch(whole, prefetch);
-      Run left = section.add(whole, finder.source(share), rows);
+      Run left = section.add(whole, share.bucket(), finder.source(share), rows);
       while (left.rowCount() > 0) {
         addSection(section, file, finder);
         section = new KeyRuns(layout.keyFieldId());
-        left = section.add(left, finder.source(share), rows);
+        left = section.add(left, share.bucket(), finder.source(share), rows);
       }
     }
     addSection(section, file, finder);

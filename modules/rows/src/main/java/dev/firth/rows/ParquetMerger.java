@@ -24,7 +24,7 @@ public final class ParquetMerger {
     if (!files.stream().allMatch(files.getFirst()::hasSchemaOf)) {
       throw new IllegalArgumentException("The files differ in schema");
     }
-    String key = row.children[row.indexOf(layout.keyFieldId())].name;
+    String key = row.children[row.indexOf(layout.sortFieldId())].name;
     return new Merge(
         row,
         files,

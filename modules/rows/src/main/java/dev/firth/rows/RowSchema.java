@@ -78,24 +78,29 @@ public final class RowSchema {
     }
     Field row = Field.row(writtenColumns(schema), layout.spec(), layout.schemas().values());
     int keyIndex = row.indexOf(layout.keyFieldId());
-    if (keyIndex < 0) {
-      throw invalid("The bucket key is not a top-level column of schema " + schemaId);
+    if (layout.hasKey()) {
+      if (keyIndex < 0) {
+        throw invalid("The bucket key is not a top-level column of schema " + schemaId);
+      }
+      requireKeyType(row.children[keyIndex]);
     }
-    Field key = row.children[keyIndex];
-    return switch (key.kind) {
-      case INT, LONG, DECIMAL, FIXED, STRING, BINARY ->
-          new RowSchema(
-              schema,
-              layout.schema(),
-              layout.spec(),
-              row,
-              keyIndex,
-              layout.buckets(),
-              layout.rules(),
-              layout.schemas().values());
+    return new RowSchema(
+        schema,
+        layout.schema(),
+        layout.spec(),
+        row,
+        keyIndex,
+        layout.buckets(),
+        layout.rules(),
+        layout.schemas().values());
+  }
+
+  private static void requireKeyType(Field key) {
+    switch (key.kind) {
+      case INT, LONG, DECIMAL, FIXED, STRING, BINARY -> {}
       case BOOLEAN, FLOAT, DOUBLE, STRUCT, LIST, MAP ->
           throw invalid("Column '" + key.path + "' is a " + key.type + ", which cannot be a key");
-    };
+    }
   }
 
   /** The rows of a table that need not have a bucket key, as imports write them. */
@@ -177,6 +182,10 @@ public final class RowSchema {
    * also be within the {@link PartitionLimits}.
    */
   public void check(ByteBuffer rows, int rowCount, int bucket) {
+    check(rows, rowCount, bucket, true);
+  }
+
+  private void check(ByteBuffer rows, int rowCount, int bucket, boolean hashKeys) {
     if (rowCount < 1) {
       throw invalid("A share must have at least one row");
     }
@@ -187,9 +196,13 @@ public final class RowSchema {
     try {
       for (; done < rowCount; done++) {
         int end = checker.check(at);
-        int actual = bucketOf(bytes, at);
+        if (!hashKeys && isKeyed()) {
+          keyAt(bytes, at);
+        }
+        int actual = hashKeys ? bucketOf(bytes, at) : bucket;
         if (actual != bucket) {
-          throw new BadValue(key(), "the key is in bucket " + actual + ", not " + bucket);
+          throw new BadValue(
+              isKeyed() ? key() : row, "the key is in bucket " + actual + ", not " + bucket);
         }
         at = end;
       }
@@ -214,6 +227,9 @@ public final class RowSchema {
 
   /** The bucket of a key that is spelled as in a JSON write. Throws INVALID for other text. */
   public int bucketOfKey(String text) {
+    if (!isKeyed()) {
+      return 0;
+    }
     Bytes key = new Bytes(text.length() + 16);
     try {
       TextValues.write(key(), text, key);
@@ -237,6 +253,9 @@ public final class RowSchema {
 
   /** Whether every row's key is the one that the text spells. The rows need not be checked yet. */
   public boolean allKeysEqual(ByteBuffer rows, int rowCount, String key) {
+    if (!isKeyed()) {
+      return false;
+    }
     Bytes expected = new Bytes(key.length() + 16);
     try {
       TextValues.write(key(), key, expected);
@@ -285,6 +304,9 @@ public final class RowSchema {
 
   /** Checks the rows that a write was converted to, and groups them by ascending bucket. */
   List<BucketRows> split(Bytes rows, int rowCount) {
+    if (!isKeyed()) {
+      return together(rows, rowCount);
+    }
     ByteBuffer bytes = rows.view();
     RowChecker checker = new RowChecker(row, bytes);
     Swelling.growingTo(2L * Integer.BYTES * rowCount);
@@ -322,6 +344,15 @@ public final class RowSchema {
       limits.check(shares);
     }
     return shares;
+  }
+
+  /** As {@link #split}, but leaves all the rows in bucket 0, whatever their keys. */
+  List<BucketRows> together(Bytes rows, int rowCount) {
+    if (rowCount == 0) {
+      return List.of();
+    }
+    check(rows.view(), rowCount, 0, false);
+    return List.of(new BucketRows(0, rowCount, rows.fitted()));
   }
 
   private void checkCells(int rowCount) {
@@ -376,7 +407,7 @@ public final class RowSchema {
   }
 
   int bucketOf(ByteBuffer rows, int rowAt) {
-    return bucketOfKeyAt(rows, keyAt(rows, rowAt));
+    return isKeyed() ? bucketOfKeyAt(rows, keyAt(rows, rowAt)) : 0;
   }
 
   private int bucketOfKeyAt(ByteBuffer rows, int at) {

@@ -19,6 +19,7 @@ import org.apache.iceberg.types.Types.NestedField;
  *
  * @param schemas every schema that the table has had, by ID, with {@code _bucket} and {@code
  *     _offset}
+ * @param keyFieldId that of the bucket key, or {@link #NO_KEY}
  * @param specs likewise for partition specs
  * @param revision rises with each change of the schemas or the specs, of which are current, or of
  *     the rules
@@ -37,6 +38,12 @@ public record StreamLayout(
   public static final String REVISION_PROPERTY = "firth.revision";
   public static final String BUCKET_COLUMN = "_bucket";
   public static final String OFFSET_COLUMN = "_offset";
+
+  /**
+   * A table that takes Kafka's producers may have no key. Other writers' rows then all go to bucket
+   * 0, as if they had one key.
+   */
+  public static final int NO_KEY = 0;
 
   /** What a field takes apart from its text: in its schema, in Iceberg's indexes, and compiled. */
   private static final long FIELD_BYTES = 300;
@@ -57,6 +64,21 @@ public record StreamLayout(
   public StreamLayout(
       Map<Integer, Schema> schemas, int schemaId, PartitionSpec spec, int keyFieldId, int buckets) {
     this(schemas, schemaId, spec, keyFieldId, buckets, Map.of(spec.specId(), spec), schemas.size());
+  }
+
+  /** Whether a table with these properties takes streams. */
+  public static boolean takesStreams(Map<String, String> properties) {
+    return properties.containsKey(KEY_PROPERTY)
+        || WriteRules.BY_PRODUCER.equals(properties.get(WriteRules.BUCKETING));
+  }
+
+  public boolean hasKey() {
+    return keyFieldId != NO_KEY;
+  }
+
+  /** The column that files are sorted by: the key, or else {@code _bucket}. */
+  public int sortFieldId() {
+    return hasKey() ? keyFieldId : schema().findField(BUCKET_COLUMN).fieldId();
   }
 
   /** Whether a top-level column is one of the two that Firth fills in. */
@@ -121,7 +143,9 @@ public record StreamLayout(
 
   /** How the bucket key is spelled in a write ID. */
   public Home.KeyText keyText() {
-    return Home.KeyText.ofType(schema().findType(keyFieldId).toString());
+    return hasKey()
+        ? Home.KeyText.ofType(schema().findType(keyFieldId).toString())
+        : Home.KeyText.STRING;
   }
 
   /** A row of one of the schemas, compiled for reading it in the row format. */

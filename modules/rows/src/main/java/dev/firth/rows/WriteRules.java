@@ -35,6 +35,11 @@ public record WriteRules(Map<String, String> properties) {
   public static final String NANOS = "firth.time.nanos";
   public static final String PROTOBUF_DESCRIPTOR = "firth.protobuf.descriptor";
   public static final String PROTOBUF_MESSAGE = "firth.protobuf.message";
+  public static final String BUCKETING = "firth.bucketing";
+  public static final String KAFKA_VALUE = "firth.kafka.value";
+
+  /** The {@link #BUCKETING} of a table that takes Kafka's producers. */
+  public static final String BY_PRODUCER = "producer";
 
   /** Set by Firth: a JSON array of the table's former {@link #conversions}, latest first. */
   public static final String EARLIER = "firth.earlier-rules";
@@ -54,15 +59,27 @@ public record WriteRules(Map<String, String> properties) {
       List.of(UNKNOWN_FIELDS, BAD_ROWS, EPOCH_UNIT, NANOS, PROTOBUF_DESCRIPTOR, PROTOBUF_MESSAGE);
 
   private static final List<String> ALL =
-      Stream.concat(CONVERSIONS.stream(), Stream.of(MAX_COLUMNS, WRITE_IDS, EARLIER)).toList();
+      Stream.concat(
+              CONVERSIONS.stream(),
+              Stream.of(MAX_COLUMNS, WRITE_IDS, EARLIER, BUCKETING, KAFKA_VALUE))
+          .toList();
 
   private static final Map<String, List<String>> CHOICES =
       Map.of(
-          UNKNOWN_FIELDS, List.of("refuse", "add", "rescue"),
-          BAD_ROWS, List.of("refuse", "rescue"),
-          WRITE_IDS, List.of("required", "optional"),
-          EPOCH_UNIT, List.of("s", "ms", "us", "ns"),
-          NANOS, List.of("refuse", "truncate"));
+          UNKNOWN_FIELDS,
+          List.of("refuse", "add", "rescue"),
+          BAD_ROWS,
+          List.of("refuse", "rescue"),
+          WRITE_IDS,
+          List.of("required", "optional"),
+          BUCKETING,
+          List.of("key", BY_PRODUCER),
+          KAFKA_VALUE,
+          List.of("json", "raw"),
+          EPOCH_UNIT,
+          List.of("s", "ms", "us", "ns"),
+          NANOS,
+          List.of("refuse", "truncate"));
 
   private static final Pattern COLUMN_COUNT = Pattern.compile("[1-9][0-9]{0,3}");
 
@@ -102,6 +119,16 @@ public record WriteRules(Map<String, String> properties) {
 
   public boolean requiresIds() {
     return !is(WRITE_IDS, "optional");
+  }
+
+  /** Whether the table takes Kafka's producers, so that a row's bucket need not be its key's. */
+  public boolean producersChooseBuckets() {
+    return is(BUCKETING, BY_PRODUCER);
+  }
+
+  /** Whether a Kafka record's value is kept as bytes, and not read as JSON. */
+  public boolean hasRawValues() {
+    return is(KAFKA_VALUE, "raw");
   }
 
   /** The most primitive columns that writes may widen the table to. */

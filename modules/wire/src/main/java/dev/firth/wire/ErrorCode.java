@@ -16,6 +16,10 @@ public enum ErrorCode {
   UNSUPPORTED_MEDIA_TYPE(415, false),
   /** A write ID came back with different rows. */
   ID_REUSED(422, false),
+  /** A Kafka producer's batch does not start where its last one ended. */
+  OUT_OF_SEQUENCE(409, false),
+  /** A Kafka producer's batch is of an earlier epoch than its last one. */
+  PRODUCER_FENCED(409, false),
 
   /** A read asked for an offset below the bucket's earliest. */
   OFFSET_NOT_KEPT(410, false),

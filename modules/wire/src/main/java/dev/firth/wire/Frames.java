@@ -134,7 +134,10 @@ public final class Frames {
     }
   }
 
-  /** As {@link #checkId}, for a write. HTTP trims its headers, which would make one ID of two. */
+  /**
+   * As {@link #checkId}, for a write. HTTP trims its headers, which would make one ID of two. This
+   * also keeps {@link ProducerIds} for producers.
+   */
   public static void checkIdOfWrite(String id) {
     checkId(id);
     if (!id.equals(id.trim())) {
@@ -207,6 +210,9 @@ public final class Frames {
     if (basis.schemaChecksum() != 0) {
       Counts.put(out, basis.schemaChecksum());
     }
+    if (ProducerIds.isSequenced(share.id())) {
+      out.putLong(share.digest());
+    }
     end(out, start, share.rows().remaining());
   }
 
@@ -234,6 +240,8 @@ public final class Frames {
     if ((type(frame) & SAYS_CHECKSUM) != 0) {
       basis = basis.withChecksum(Counts.getInt(frame));
     }
+    long digest =
+        ProducerIds.isSequenced(id) && frame.remaining() >= Long.BYTES ? frame.getLong() : 0;
     if (id.isEmpty() || rowCount == 0) {
       throw invalid("A share needs a write ID and at least one row");
     }
@@ -255,7 +263,8 @@ public final class Frames {
         frame.slice(),
         kind == GRANTED_SHARE || kind == GRANTED_SPREAD_SHARE,
         basis,
-        isSpread(kind));
+        isSpread(kind),
+        digest);
   }
 
   /** Refuses a share that an older client has split from its write, or may have. */

@@ -13,6 +13,8 @@ import java.nio.ByteBuffer;
  * @param basis the definition of the table that the rows were made for
  * @param spread its rows may fall in any buckets. {@code bucket} then only chooses the node that
  *     coordinates it, and the stream in which it has its place.
+ * @param digest the hash of a {@linkplain ProducerIds#isSequenced producer's} records as they were
+ *     sent, which tells a retry whatever the schema. It is 0 for any other write.
  */
 public record Share(
     TableRef table,
@@ -24,8 +26,24 @@ public record Share(
     ByteBuffer rows,
     boolean granted,
     Basis basis,
-    boolean spread)
+    boolean spread,
+    long digest)
     implements Request {
+
+  /** A write whose retries are told by its rows. */
+  public Share(
+      TableRef table,
+      int bucket,
+      String id,
+      Place place,
+      int schemaId,
+      int rowCount,
+      ByteBuffer rows,
+      boolean granted,
+      Basis basis,
+      boolean spread) {
+    this(table, bucket, id, place, schemaId, rowCount, rows, granted, basis, spread, 0);
+  }
 
   /** A write of one bucket that names no revision of its table. */
   public Share(
@@ -40,12 +58,14 @@ public record Share(
   }
 
   public Share on(Basis other) {
-    return new Share(table, bucket, id, place, schemaId, rowCount, rows, granted, other, spread);
+    return new Share(
+        table, bucket, id, place, schemaId, rowCount, rows, granted, other, spread, digest);
   }
 
   /** The same rows, in other bytes. */
   public Share with(ByteBuffer other) {
-    return new Share(table, bucket, id, place, schemaId, rowCount, other, granted, basis, spread);
+    return new Share(
+        table, bucket, id, place, schemaId, rowCount, other, granted, basis, spread, digest);
   }
 
   /** Those of the write's rows that fall in one bucket. */
@@ -55,7 +75,8 @@ public record Share(
   }
 
   public Share asGranted() {
-    return new Share(table, bucket, id, place, schemaId, rowCount, rows, true, basis, spread);
+    return new Share(
+        table, bucket, id, place, schemaId, rowCount, rows, true, basis, spread, digest);
   }
 
   public Share asSpread() {
@@ -63,7 +84,14 @@ public record Share(
   }
 
   public Share at(Place other) {
-    return new Share(table, bucket, id, other, schemaId, rowCount, rows, granted, basis, spread);
+    return new Share(
+        table, bucket, id, other, schemaId, rowCount, rows, granted, basis, spread, digest);
+  }
+
+  /** The same rows as a producer's batch with this ID and digest. */
+  public Share named(String itsId, long itsDigest) {
+    return new Share(
+        table, bucket, itsId, place, schemaId, rowCount, rows, granted, basis, spread, itsDigest);
   }
 
   /** This share with rows that outlive the network buffer it was read from. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What {@code firth table show} says of a table.
  *
- * @param key null for a table that takes no streams
+ * @param buckets 0 for a table that takes no streams
  * @param owners how many buckets each node owns; a bucket has none until it is written to
  */
 public record TableSummary(
@@ -48,7 +48,7 @@ public record TableSummary(
     properties.remove(StreamLayout.BUCKETS_PROPERTY);
     Map<String, Integer> owners = new TreeMap<>();
     int buckets = 0;
-    if (key != null) {
+    if (StreamLayout.takesStreams(table.properties())) {
       String path = "/api/tables/" + Api.segment(name);
       buckets = api.get(path).path("buckets").asInt();
       for (var bucket : api.get(path + "/buckets").path("buckets")) {
@@ -79,7 +79,11 @@ public record TableSummary(
   public List<List<?>> facts() {
     List<List<?>> facts = new ArrayList<>();
     facts.add(
-        List.of("Streams", key == null ? "no: it has no key" : buckets + " buckets by " + key));
+        List.of(
+            "Streams",
+            buckets == 0
+                ? "no: it has no key"
+                : buckets + " buckets" + (key == null ? "" : " by " + key)));
     owners.forEach((node, count) -> facts.add(List.of("Owner", node + " (" + count + ")")));
     partitioning.forEach(field -> facts.add(List.of("Partitioned by", field)));
     facts.add(List.of("Version", version));

@@ -9,6 +9,7 @@ import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
+import dev.firth.wire.ProducerIds;
 import dev.firth.wire.Share;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +105,7 @@ record CheckedShare(Share share, RowSchema schema, @Nullable FirthException ifNe
     }
     // The sender may have chosen the bucket under any N that the table has had, so this goes by the
     // first N, and the owner checks the rest. Under one bucket, any key passes.
-    int buckets = share.spread() ? 1 : table.firstBuckets();
+    int buckets = share.spread() || ProducerIds.isProduced(share.id()) ? 1 : table.firstBuckets();
     RowSchema schema = target.compiled().forShares(share.schemaId(), specId, buckets);
     schema.check(share.rows(), share.rowCount(), share.bucket() % buckets);
     return schema;

@@ -53,7 +53,7 @@ public final class StreamRules {
 
   /** The table's number of buckets, which is 0 if it takes no streams. */
   public static int buckets(Map<String, String> properties) {
-    return properties.containsKey(KEY_PROPERTY)
+    return StreamLayout.takesStreams(properties)
         ? (int) Settings.number(properties, BUCKETS_PROPERTY, DEFAULT_BUCKETS, Limits.BUCKETS)
         : 0;
   }
@@ -72,10 +72,25 @@ public final class StreamRules {
   }
 
   public static StreamLayout layout(Definition table) {
-    String key = table.properties().get(KEY_PROPERTY);
-    if (key == null) {
+    if (!StreamLayout.takesStreams(table.properties())) {
       throw invalid(
           "%s takes no streams: it lacks the property %s".formatted(table.ref(), KEY_PROPERTY));
+    }
+    return new StreamLayout(
+        table.schemas(),
+        table.schemaId(),
+        table.spec(),
+        keyFieldId(table),
+        buckets(table.properties()),
+        table.specs(),
+        revision(table.properties()),
+        WriteRules.of(table.properties()));
+  }
+
+  private static int keyFieldId(Definition table) {
+    String key = table.properties().get(KEY_PROPERTY);
+    if (key == null) {
+      return StreamLayout.NO_KEY;
     }
     NestedField field = table.schema().asStruct().field(key);
     if (field == null || key.equals(BUCKET_COLUMN) || key.equals(OFFSET_COLUMN)) {
@@ -83,15 +98,7 @@ public final class StreamRules {
           "%s must name one of the table's own top-level columns, not '%s'"
               .formatted(KEY_PROPERTY, key));
     }
-    return new StreamLayout(
-        table.schemas(),
-        table.schemaId(),
-        table.spec(),
-        field.fieldId(),
-        buckets(table.properties()),
-        table.specs(),
-        revision(table.properties()),
-        WriteRules.of(table.properties()));
+    return field.fieldId();
   }
 
   private static int revision(Map<String, String> properties) {
@@ -125,7 +132,7 @@ public final class StreamRules {
             .setProperties(properties)
             .removeProperties(Set.of(REVISION_PROPERTY, WriteRules.EARLIER))
             .build();
-    started = withRescueColumns(started);
+    started = withRescueColumns(ProducerRules.withColumns(started));
     TableRules.checkSpec(started.spec());
     checkRows(name, started);
     checkSortOrder(name, started);
@@ -135,12 +142,16 @@ public final class StreamRules {
   /** Checks a change to a table that takes streams, and follows a rename of its key column. */
   static TableMetadata evolve(TableName name, TableMetadata before, TableMetadata asked) {
     WriteRules.of(asked.properties()).check(WriteRules.of(before.properties()));
-    TableMetadata after = withRescueColumns(asked);
+    ProducerRules.checkChange(before, asked);
+    TableMetadata after = withRescueColumns(ProducerRules.withColumns(asked));
     int keyId = layout(Definition.of(name, before)).keyFieldId();
     String key = after.properties().get(KEY_PROPERTY);
     String keyNow = after.schema().findColumnName(keyId);
-    if (keyNow == null
-        || !(keyNow.equals(key) || Objects.equals(key, before.properties().get(KEY_PROPERTY)))) {
+    boolean sameKey =
+        keyNow == null
+            ? keyId == StreamLayout.NO_KEY && key == null
+            : keyNow.equals(key) || Objects.equals(key, before.properties().get(KEY_PROPERTY));
+    if (!sameKey) {
       throw refused("change its bucket key");
     }
     int buckets = buckets(before.properties());
@@ -165,10 +176,12 @@ public final class StreamRules {
       throw refused("have a schema or a partition spec with an ID over " + LAST_ID);
     }
     TableMetadata evolved =
-        withRevision(before, after).setProperties(Map.of(KEY_PROPERTY, keyNow)).build();
+        withRevision(before, after)
+            .setProperties(keyNow == null ? Map.of() : Map.of(KEY_PROPERTY, keyNow))
+            .build();
     checkRows(name, evolved);
     // A table that an earlier release let have another order can still be changed.
-    if (!before.sortOrder().sameOrder(evolved.sortOrder())) {
+    if (!before.sortOrder().sameOrder(evolved.sortOrder()) || ProducerRules.applyTo(evolved)) {
       checkSortOrder(name, evolved);
     }
     return evolved;
@@ -264,9 +277,14 @@ public final class StreamRules {
 
   /** Nodes write rows in order of key and then offset, which honours any start of that order. */
   private static void checkSortOrder(TableName name, TableMetadata table) {
-    int keyId = layout(Definition.of(name, table)).keyFieldId();
+    StreamLayout layout = layout(Definition.of(name, table));
+    int keyId = layout.sortFieldId();
     List<Integer> written = List.of(keyId, table.schema().findField(OFFSET_COLUMN).fieldId());
     List<SortField> fields = table.sortOrder().fields();
+    if (fields.size() > 1 && layout.hasKey() && ProducerRules.applyTo(table)) {
+      throw refused(
+          "be sorted by more than its bucket key if it takes Kafka's producers, as they may put one key in several buckets");
+    }
     for (int i = 0; i < fields.size(); i++) {
       SortField field = fields.get(i);
       if (i == written.size()

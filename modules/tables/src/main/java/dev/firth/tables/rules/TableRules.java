@@ -243,7 +243,11 @@ public final class TableRules {
       return StreamRules.start(name, after, !after.snapshots().isEmpty());
     }
     if (after.properties().containsKey(StreamLayout.BUCKETS_PROPERTY)) {
-      throw invalid(StreamLayout.BUCKETS_PROPERTY + " needs " + StreamLayout.KEY_PROPERTY + " too");
+      throw invalid(
+          StreamLayout.BUCKETS_PROPERTY
+              + " needs "
+              + StreamLayout.KEY_PROPERTY
+              + " too, or firth.bucketing=producer");
     }
     return after;
   }

@@ -1,0 +1,155 @@
+package dev.firth.cluster.ingest;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Counters;
+import dev.firth.ids.Sighting;
+import dev.firth.runtime.Futures;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.ProducerIds;
+import dev.firth.wire.Share;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges the batches of idempotent Kafka producers in one bucket. A producer's whole state is the
+ * highest of its {@link ProducerIds} among the bucket's write IDs, so it survives whatever they do.
+ */
+final class Producers {
+  /** Bounds on the cache. A producer that it lacks may wait for one read of the store. */
+  private static final int MOST_CACHED = 4_096;
+
+  private static final long IDLE_MS = 60_000;
+
+  private record Cached(CompletableFuture<Long> highest, long sinceMs) {}
+
+  private final OwnedBucket bucket;
+  private final OwnedTable table;
+
+  /** By writer, least recently written first. */
+  private final SequencedMap<String, Cached> cache = new LinkedHashMap<>(0);
+
+  Producers(OwnedBucket bucket) {
+    this.bucket = bucket;
+    this.table = bucket.table();
+  }
+
+  /** Answers the batch, or returns what to wait for before asking again. */
+  @Nullable CompletableFuture<Void> decide(Share sent, Consumer<Answer> callback) {
+    String writer = ProducerIds.writer(sent.id());
+    CompletableFuture<Long> lookUp = highestOf(writer, sent.id());
+    if (lookUp.state() != CompletableFuture.State.SUCCESS) {
+      return lookUp.thenAccept(_ -> {});
+    }
+    long highest = lookUp.resultNow();
+    long number = ProducerIds.unwrap(ProducerIds.number(sent.id()), highest);
+    Share batch = sent.named(writer + ":" + number, sent.digest());
+    if (bucket.beforeLookUp(batch.id()) instanceof CompletableFuture<Void> wait) {
+      return wait;
+    }
+    Sighting seen = number > highest ? Sighting.NEVER : bucket.ids().recall(batch.id());
+    if (seen instanceof Sighting.Pending pending) {
+      return pending.ready();
+    } else if (!(seen instanceof Sighting.Never)) {
+      table.tickets().add(batch.place().ticket());
+      table.log().answer(answerRepeat(batch, seen), callback);
+    } else if (ProducerIds.epoch(number) < ProducerIds.epoch(highest)) {
+      table.log().answer(fenced(highest), callback);
+    } else if (table.takes(batch.basis()) && !follows(number - batch.rowCount(), highest)) {
+      refuseOutOfSequence(writer, batch, highest, callback);
+    } else {
+      return bucket.logNew(batch, () -> remember(writer, completedFuture(number)), callback);
+    }
+    return null;
+  }
+
+  /** Drops the producers that are idle, or too many. */
+  void trim() {
+    long idleBeforeMs = table.context().loop().nowMs() - IDLE_MS;
+    while (cache.firstEntry() instanceof Map.Entry<String, Cached> oldest
+        && (cache.size() > MOST_CACHED || oldest.getValue().sinceMs() < idleBeforeMs)
+        && !isAheadOfIds(oldest.getKey(), oldest.getValue().highest())) {
+      cache.pollFirstEntry();
+    }
+  }
+
+  /** A batch that is logged behind an undecided bundle is not among the write IDs yet. */
+  private boolean isAheadOfIds(String writer, CompletableFuture<Long> highest) {
+    return highest.state() == CompletableFuture.State.SUCCESS
+        && bucket.holdsId(writer + ":" + highest.resultNow());
+  }
+
+  private static boolean follows(long start, long highest) {
+    return start == highest || (start > highest && ProducerIds.sequence(start) == 0);
+  }
+
+  private CompletableFuture<Long> highestOf(String writer, String id) {
+    if (cache.get(writer) instanceof Cached known && !known.highest().isCompletedExceptionally()) {
+      return known.highest();
+    }
+    CompletableFuture<Long> highest = bucket.ids().highestNumber(id);
+    remember(writer, highest);
+    return highest;
+  }
+
+  private void remember(String writer, CompletableFuture<Long> highest) {
+    cache.putLast(writer, new Cached(highest, table.context().loop().nowMs()));
+  }
+
+  private Answer answerRepeat(Share batch, Sighting seen) {
+    OptionalLong offset =
+        Repeats.digests(seen).stream()
+            .mapToLong(first -> first.offsetOfBatch(batch.digest()))
+            .filter(at -> at >= 0 && at < bucket.nextOffset())
+            .findFirst();
+    if (offset.isEmpty()) {
+      return new Answer.Refusal(
+          ErrorCode.ID_REUSED, bucket + " has other records under these sequence numbers");
+    }
+    table.context().counters().add(Counters.Name.DUPLICATES, 1);
+    String owner = table.context().self().url();
+    return new Answer.Ack(
+        bucket.number(), bucket.epoch(), offset.getAsLong(), batch.rowCount(), true, owner);
+  }
+
+  private Answer fenced(long highest) {
+    return new Answer.Refusal(
+        ErrorCode.PRODUCER_FENCED,
+        "%s has records of this producer's later epoch %d"
+            .formatted(bucket, ProducerIds.epoch(highest)));
+  }
+
+  /**
+   * On this answer a producer stops, or sends the records again under new numbers. An owner that
+   * has been replaced would give it for batches that its successor took, so it must first find that
+   * it still has the bucket.
+   */
+  private void refuseOutOfSequence(
+      String writer, Share batch, long highest, Consumer<Answer> callback) {
+    String id = batch.id();
+    String message =
+        "%s expects this producer's sequence number %d in epoch %d"
+            .formatted(
+                bucket,
+                ProducerIds.sequence(highest) & Integer.MAX_VALUE,
+                ProducerIds.epoch(highest));
+    Answer retry = new Answer.Refusal(ErrorCode.OUT_OF_ORDER, message);
+    Futures.on(
+        bucket.confirmOwnership(),
+        _ -> {
+          if (bucket.accepting()
+              && highestOf(writer, id).exceptionally(_ -> -1L).getNow(-1L) == highest) {
+            table.log().answer(new Answer.Refusal(ErrorCode.OUT_OF_SEQUENCE, message), callback);
+          } else {
+            callback.accept(retry);
+          }
+        },
+        _ -> callback.accept(retry));
+  }
+}

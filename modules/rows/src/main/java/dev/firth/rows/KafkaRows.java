@@ -1,0 +1,232 @@
+package dev.firth.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.Bytes;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.Kind;
+import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.format.RowChecker;
+import dev.firth.rows.format.SentRow;
+import dev.firth.rows.format.Utf8;
+import dev.firth.rows.text.JsonRow;
+import dev.firth.rows.text.TextValues;
+import dev.firth.wire.Limits;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a write from a batch of Kafka records. Each record becomes exactly one row. */
+public final class KafkaRows implements SentRow<RuntimeException> {
+  /** A range of the batch's bytes. */
+  public record Span(int from, int to) {}
+
+  /** A record's header. */
+  public record Header(Span key, @Nullable Span value) {}
+
+  /** A record. Its timestamp is negative if it has none. */
+  public record Message(
+      @Nullable Span key, @Nullable Span value, long timestampMs, List<Header> headers) {}
+
+  /** A column that is filled from a part of the record other than the fields of its JSON. */
+  private record Part(int column, BooleanSupplier isPresent, Consumer<Bytes> encoder) {}
+
+  private static final String NOT_JSON_ADVICE =
+      "A table with firth.kafka.value=raw takes any bytes, and one with firth.bad-rows=rescue keeps such records";
+
+  private final byte[] batch;
+  private final ByteBuffer view;
+  private final Field columns;
+  private final int bucketKey;
+  private final Bytes out;
+  private final Bytes scratch = new Bytes(0, Limits.WRITE_BYTES);
+
+  /** Null if values are kept only as bytes. */
+  private final @Nullable JsonRow json;
+
+  /** In the order of their columns. */
+  private final List<Part> parts;
+
+  private Message record = new Message(null, null, -1, List.of());
+
+  private KafkaRows(Conversion conversion, byte[] batch, int expectedBytes) {
+    RowSchema schema = conversion.schema();
+    this.batch = batch;
+    view = RowBytes.littleEndian(ByteBuffer.wrap(batch));
+    columns = schema.row();
+    bucketKey = schema.keyIndex();
+    out = conversion.begin(expectedBytes);
+    json =
+        schema.rules().hasRawValues()
+            ? null
+            : new JsonRow(columns, out, schema.times(), conversion.unknownFields());
+    parts =
+        allParts()
+            .filter(part -> part.column() >= 0)
+            .sorted(Comparator.comparingInt(Part::column))
+            .toList();
+  }
+
+  /** The rows stay together, whatever their keys, and take about {@code expectedBytes}. */
+  public static Conversion.Source of(byte[] batch, Iterable<Message> records, int expectedBytes) {
+    return conversion -> {
+      conversion.keepTogether();
+      KafkaRows row = new KafkaRows(conversion, batch, expectedBytes);
+      for (Message next : records) {
+        row.record = next;
+        conversion.add(row);
+      }
+    };
+  }
+
+  @Override
+  public void encode() {
+    int rowAt = out.size();
+    if (json != null && record.value() instanceof Span value) {
+      encodeJson(json, value);
+    } else {
+      out.putZeros(RowBytes.bitmapBytes(columns.children.length));
+    }
+    int lastFilled = lastFilled(rowAt);
+    for (Part part : parts) {
+      int column = part.column();
+      if (column <= lastFilled && RowBytes.bit(out.view(), rowAt, column)) {
+        if (column != bucketKey) {
+          throw new BadValue(columns.children[column], "a record's JSON cannot fill this column");
+        }
+      } else if (part.isPresent().getAsBoolean()) {
+        out.setBit(rowAt, column);
+        if (column > lastFilled) {
+          part.encoder().accept(out);
+          lastFilled = column;
+        } else {
+          scratch.truncate(0);
+          part.encoder().accept(scratch);
+          out.insert(RowBytes.find(columns, out.view(), rowAt, column), scratch);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void salvage(Cells cells) {
+    if (json != null && record.value() instanceof Span value) {
+      json.setMalformed(batch, value.from(), value.to(), notJson());
+      json.salvage(
+          (column, encoder) -> {
+            if (!KafkaColumns.ALL.contains(columns.children[column].name)) {
+              cells.offer(column, encoder);
+            }
+          });
+    }
+    for (Part part : parts) {
+      if (part.isPresent().getAsBoolean()) {
+        cells.offer(part.column(), () -> part.encoder().accept(out));
+      }
+    }
+  }
+
+  @Override
+  public byte[] original() {
+    return record.value() instanceof Span value
+        ? Arrays.copyOfRange(batch, value.from(), value.to())
+        : new byte[0];
+  }
+
+  private Stream<Part> allParts() {
+    return Stream.of(
+        part(KafkaColumns.KEY, () -> record.key() != null, to -> putCounted(record.key(), to)),
+        part(
+            KafkaColumns.VALUE, () -> record.value() != null, to -> putCounted(record.value(), to)),
+        part(KafkaColumns.TIMESTAMP, () -> record.timestampMs() >= 0, this::putTimestamp),
+        part(KafkaColumns.HEADERS, () -> !record.headers().isEmpty(), this::putHeaders),
+        part(KafkaColumns.TOMBSTONE, () -> record.value() == null, to -> to.putByte(1)),
+        new Part(bucketKey, () -> record.key() != null, this::putBucketKey));
+  }
+
+  private Part part(String column, BooleanSupplier isPresent, Consumer<Bytes> encoder) {
+    return new Part(columns.indexOf(column), isPresent, encoder);
+  }
+
+  private void encodeJson(JsonRow row, Span value) {
+    if (!isUtf8(value)) {
+      throw notJson();
+    }
+    try (JsonParser parser = row.open(batch, value.from(), value.to())) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        throw notJson();
+      }
+      row.encode();
+      if (parser.nextToken() != null) {
+        throw notJson();
+      }
+    } catch (IOException _) {
+      throw notJson();
+    }
+  }
+
+  private static BadValue notJson() {
+    return new BadValue("", "the value is not one JSON object in UTF-8").advising(NOT_JSON_ADVICE);
+  }
+
+  /** The last column that has a value in the row, or -1. */
+  private int lastFilled(int rowAt) {
+    for (int i = RowBytes.bitmapBytes(columns.children.length) - 1; i >= 0; i--) {
+      int bits = out.array()[rowAt + i] & 0xFF;
+      if (bits != 0) {
+        return Byte.SIZE * i + Integer.SIZE - 1 - Integer.numberOfLeadingZeros(bits);
+      }
+    }
+    return -1;
+  }
+
+  private void putBucketKey(Bytes to) {
+    Field field = columns.children[bucketKey];
+    Span key = requireNonNull(record.key());
+    if (field.kind == Kind.STRING || field.kind == Kind.BINARY) {
+      putCounted(key, to);
+    } else if (isUtf8(key)) {
+      TextValues.write(field, new String(batch, key.from(), key.to() - key.from(), UTF_8), to);
+    } else {
+      throw new BadValue(field, RowChecker.NOT_UTF8);
+    }
+  }
+
+  private void putTimestamp(Bytes to) {
+    if (record.timestampMs() > Long.MAX_VALUE / 1000) {
+      throw new BadValue(KafkaColumns.TIMESTAMP, record.timestampMs() + " ms is out of range");
+    }
+    to.putLong(record.timestampMs() * 1000);
+  }
+
+  private void putHeaders(Bytes to) {
+    to.putVarint(record.headers().size());
+    for (Header header : record.headers()) {
+      to.putByte(header.value() == null ? 0b01 : 0b11);
+      putCounted(header.key(), to);
+      if (header.value() != null) {
+        putCounted(header.value(), to);
+      }
+    }
+  }
+
+  private void putCounted(@Nullable Span present, Bytes to) {
+    Span span = requireNonNull(present);
+    to.putVarint(span.to() - span.from());
+    to.put(batch, span.from(), span.to() - span.from());
+  }
+
+  private boolean isUtf8(Span span) {
+    return Utf8.firstError(view, span.from(), span.to()) < 0;
+  }
+}
