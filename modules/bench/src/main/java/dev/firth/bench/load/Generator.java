@@ -11,6 +11,7 @@ import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
 import dev.firth.wire.RowWriter;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.IntFunction;
 
@@ -109,7 +110,7 @@ final class Generator {
     }
     FirthClient client = clients.apply(scenario.client(due.writer));
     TableWriter writer = client.table(stream.name);
-    Rows rows = Rows.encoded(writer.layout(), stream.encoder.encode(due.write));
+    Rows rows = Rows.encoded(writer.layout(), List.of(stream.encoder.encode(due.write)));
     sends.send(
         stream.table, due.write, resend, stream.encoder.userBytes(), () -> writer.write(id, rows));
     return true;

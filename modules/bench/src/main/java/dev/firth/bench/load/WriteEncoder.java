@@ -7,9 +7,7 @@ import dev.firth.bench.model.WriteLayout;
 import dev.firth.client.Rows;
 import dev.firth.wire.RowWriter;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /** Encodes one table's writes in the row format, for one thread. */
 public final class WriteEncoder {
@@ -19,9 +17,11 @@ public final class WriteEncoder {
   private final WriteLayout layout;
   private final RowWriter out;
   private final byte[] scratch;
+
+  /** For each share of a write, its bucket in the upper half and its first row in the lower. */
+  private final long[] firstRows;
+
   private int userBytes;
-  private int namedRobot = -1;
-  private byte[] name = {};
 
   /** The buffers may be shared with the thread's other encoders. */
   public WriteEncoder(TableModel table, RowWriter out, byte[] scratch) {
@@ -29,21 +29,30 @@ public final class WriteEncoder {
     this.columns = table.shape().columns().toArray(ColumnModel[]::new);
     this.present = new int[columns.length];
     this.layout = new WriteLayout(table);
+    this.firstRows = new long[table.group().buckets()];
     this.out = out;
     this.scratch = scratch;
   }
 
-  /** The rows of a write, split by bucket. */
-  List<Rows.Part> encode(long write) {
+  /** The rows of a write, in the order of their buckets. */
+  Rows.Part encode(long write) {
     layout.of(write);
     userBytes = 0;
-    List<Rows.Part> parts = new ArrayList<>(1);
+    out.truncate(0);
+    int shares = 0;
     for (int row = 0; row < layout.rows(); row++) {
       if (layout.placeInShare(row) == 0) {
-        parts.add(encodeShare(write, row));
+        firstRows[shares++] = ((long) layout.bucket(row) << Integer.SIZE) | row;
       }
     }
-    return parts;
+    Arrays.sort(firstRows, 0, shares);
+    for (int i = 0; i < shares; i++) {
+      putShare(write, (int) firstRows[i]);
+    }
+    return new Rows.Part(
+        shares == 1 ? layout.bucket(0) : Rows.ANY_BUCKETS,
+        layout.rows(),
+        ByteBuffer.wrap(Arrays.copyOf(out.bytes().array(), out.size())));
   }
 
   /** One row, valid until the next call. */
@@ -58,24 +67,16 @@ public final class WriteEncoder {
     return userBytes;
   }
 
-  private Rows.Part encodeShare(long write, int firstRow) {
-    int bucket = layout.bucket(firstRow);
-    out.truncate(0);
+  private void putShare(long write, int firstRow) {
     for (int row = firstRow; row < layout.rows(); row = layout.nextInShare(row)) {
       putRow(layout.robot(row), table.ts(write, row));
     }
-    byte[] bytes = Arrays.copyOf(out.bytes().array(), out.size());
-    return new Rows.Part(bucket, layout.shareRows(bucket), ByteBuffer.wrap(bytes));
   }
 
   private void putRow(int robot, long ts) {
     int bitmap = out.putBitmap(Shape.FIRST_COLUMN + columns.length);
     out.setPresent(bitmap, 0);
-    if (robot != namedRobot) {
-      namedRobot = robot;
-      name = RowWriter.utf8(table.shape().fleet().name(robot));
-    }
-    out.putBinary(name, 0, name.length);
+    table.shape().fleet().putName(robot, out);
     out.setPresent(bitmap, 1);
     out.putLong(ts);
     userBytes += Shape.KEY_BYTES;

@@ -1,5 +1,6 @@
 package dev.firth.bench.model;
 
+import dev.firth.wire.RowWriter;
 import java.util.Arrays;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -11,6 +12,10 @@ public final class Fleet {
   static final int NAME_BYTES = 11;
 
   private final String[] names;
+
+  /** All names in a row. A gateway's write has hundreds, and each string costs two cache misses. */
+  private final byte[] nameBytes;
+
   private final int buckets;
   private final int[] bucketOf;
 
@@ -28,6 +33,7 @@ public final class Fleet {
 
   Fleet(String[] names, int buckets, double skew) {
     this.names = names;
+    this.nameBytes = RowWriter.utf8(String.join("", names));
     this.buckets = buckets;
     Function<Object, Integer> transform = Transforms.bucket(buckets).bind(Types.StringType.get());
     bucketOf = Arrays.stream(names).mapToInt(transform::apply).toArray();
@@ -59,6 +65,10 @@ public final class Fleet {
 
   public String name(int robot) {
     return names[robot];
+  }
+
+  public void putName(int robot, RowWriter out) {
+    out.putBinary(nameBytes, NAME_BYTES * robot, NAME_BYTES);
   }
 
   public int bucket(int robot) {

@@ -7,11 +7,13 @@ import dev.firth.bench.model.Scenario;
 import dev.firth.bench.model.TableModel;
 import dev.firth.bench.workload.WorkloadFile;
 import dev.firth.client.Rows;
+import dev.firth.rows.BucketRows;
 import dev.firth.rows.EncodedFile;
 import dev.firth.rows.LoggedRows;
 import dev.firth.rows.ParquetEncoder;
 import dev.firth.rows.ParquetMerger;
 import dev.firth.rows.RowSchema;
+import dev.firth.rows.SortedRows;
 import dev.firth.rows.StreamLayout;
 import dev.firth.rows.parquet.StoredFile;
 import dev.firth.wire.RowWriter;
@@ -127,11 +129,13 @@ class RowCosts {
     long[] offsets = new long[table.group().buckets()];
     List<Flush> flushes = new ArrayList<>();
     long write = 0;
+    RowSchema schema = RowSchema.of(layout(table), 0);
     while (log.position() < INPUT_BYTES && flushes.size() < 4_000) {
       List<LoggedRows> shares = new ArrayList<>();
       long userBytes = 0;
       while (userBytes < flushBytes) {
-        for (Rows.Part part : encoder.encode(write++)) {
+        Rows.Part whole = encoder.encode(write++);
+        for (BucketRows part : SortedRows.of(schema, whole.bytes(), whole.rowCount()).parts()) {
           ByteBuffer rows = log.slice(log.position(), part.bytes().remaining());
           log.put(part.bytes());
           shares.add(
