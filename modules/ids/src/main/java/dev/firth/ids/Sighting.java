@@ -1,5 +1,6 @@
 package dev.firth.ids;
 
+import dev.firth.wire.ProducerIds;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,9 +45,11 @@ public sealed interface Sighting {
       this(offset, rowCount, schemaId, xxh64, 0, 0);
     }
 
-    /** See {@link Digest#offsetOfBatch}. */
-    Recent withOffsetInDigest() {
-      return new Recent(offset, rowCount, schemaId, kind, digest + offset, epoch, stub, buckets);
+    /** What is kept of a logged write with this ID. See {@link Digest#offsetOfBatch}. */
+    Recent keptUnder(String id) {
+      return ProducerIds.isSequenced(id)
+          ? new Recent(offset, rowCount, schemaId, kind, digest + offset, epoch, stub, buckets)
+          : this;
     }
 
     public Digest toDigest() {

@@ -286,7 +286,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
             "The write IDs of %s bucket %d end at offset %d, but its log goes on at %d"
                 .formatted(tail.table(), tail.bucket(), through, logged.write().offset()));
       }
-      batch.add(IdKey.of(logged.id()), logged.write());
+      batch.add(IdKey.of(logged.id()), logged.write().keptUnder(logged.id()));
       through += logged.write().rowCount();
     }
     return new HeldIds.Cut(

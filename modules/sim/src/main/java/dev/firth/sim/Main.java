@@ -40,6 +40,9 @@ public final class Main implements Callable<Integer> {
       description = "Run the seeds in which CPU, bytes and connections cost.")
   boolean costs;
 
+  @Option(names = "--producers", description = "Run the seeds that also have Kafka's producers.")
+  boolean producers;
+
   @Option(
       names = "--scenario",
       split = ",",
@@ -66,7 +69,10 @@ public final class Main implements Callable<Integer> {
       System.out.println(CostedSeed.run(seed, seconds, events));
       return 0;
     } else if (trace) {
-      System.out.println(Simulation.run(seed, System.out));
+      System.out.println(
+          producers
+              ? Simulation.runWithProducers(seed, System.out)
+              : Simulation.run(seed, System.out));
       return 0;
     }
     Duration limit = Duration.ofDays(365);
@@ -74,7 +80,9 @@ public final class Main implements Callable<Integer> {
         costs
             ? Seeds.run(
                 n -> CostedSeed.run(n, null, null), seed, count, threads, limit, maxFailures)
-            : Seeds.run(seed, count, threads, limit, maxFailures);
+            : producers
+                ? Seeds.run(Seeds::withProducers, seed, count, threads, limit, maxFailures)
+                : Seeds.run(seed, count, threads, limit, maxFailures);
     seeds.print(System.out);
     return seeds.failures().isEmpty() ? 0 : 1;
   }

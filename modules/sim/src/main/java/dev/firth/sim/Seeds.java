@@ -91,8 +91,16 @@ public final class Seeds {
     out.println(passed + " seeds passed, " + failures.size() + " failed");
   }
 
+  /** The family of seeds that also have Kafka's producers. */
+  public static Passed withProducers(long seed) {
+    return summary(Simulation.runWithProducers(seed, null));
+  }
+
   private static Passed forSafety(long seed) {
-    Result result = Simulation.run(seed, null);
+    return summary(Simulation.run(seed, null));
+  }
+
+  private static Passed summary(Result result) {
     return new Passed(
         result.weather().name(),
         result.slowestVisibleMs(),

@@ -5,6 +5,7 @@ import dev.firth.sim.faults.Nemesis;
 import dev.firth.sim.faults.Nemesis.Trouble;
 import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Planner;
+import dev.firth.sim.load.Producer;
 import dev.firth.sim.load.Reader;
 import dev.firth.sim.load.Robot;
 import dev.firth.sim.world.Host;
@@ -14,6 +15,7 @@ import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run, in which the seed picks the cluster, the load and the faults. */
@@ -64,6 +66,7 @@ public final class Simulation {
   private final List<Robot> robots = new ArrayList<>();
   private final List<Reader> readers = new ArrayList<>();
   private final List<Planner> planners = new ArrayList<>();
+  private final List<Producer> producers = new ArrayList<>();
 
   private Simulation(long seed, @Nullable PrintStream trace) {
     world = new World(seed, trace);
@@ -88,9 +91,19 @@ public final class Simulation {
 
   /** Runs a seed, or throws the {@link dev.firth.sim.world.Violation} that it finds. */
   public static Result run(long seed, @Nullable PrintStream trace) {
+    return run(seed, trace, _ -> {});
+  }
+
+  /** As {@link #run}, with Kafka's idempotent producers beside the other writers. */
+  public static Result runWithProducers(long seed, @Nullable PrintStream trace) {
+    return run(seed, trace, Simulation::startProducers);
+  }
+
+  private static Result run(long seed, @Nullable PrintStream trace, Consumer<Simulation> moreLoad) {
     Simulation run = new Simulation(seed, trace);
     run.boot();
     run.startLoad();
+    moreLoad.accept(run);
     switch (run.weather) {
       case ONE_FAULT -> run.oneFaultAtATime();
       case SECOND_FAULT -> run.secondFault();
@@ -149,6 +162,18 @@ public final class Simulation {
     }
   }
 
+  private void startProducers() {
+    for (TableName table : tables) {
+      // The table may not exist yet, or be dropped and made again.
+      for (long delayMs : List.of(0L, 5_000L, 16_000L)) {
+        world.after(delayMs, () -> admin.takeProducers(table));
+      }
+      for (int i = world.oneOf(1, 2, 3); i > 0; i--) {
+        producers.add(new Producer(rig.clients(), table, world.oneOf(150, 500, 2_500)));
+      }
+    }
+  }
+
   private void startImport() {
     boolean creates = world.chance(0.5);
     TableName table = creates ? Admin.name("new") : world.pick(tables);
@@ -193,6 +218,7 @@ public final class Simulation {
     rig.ledger().deadlines().enforceAfter(RECOVERY_MS);
     world.run(3_000);
     robots.forEach(Robot::stop);
+    producers.forEach(Producer::stop);
     readers.forEach(Reader::stop);
     boolean done =
         world.runUntil(() -> admin.idle() && planners.stream().allMatch(Planner::over), 120_000);

@@ -67,6 +67,20 @@ public final class Ledger {
     return write;
   }
 
+  /** A producer's batch, which stays in its bucket whatever its keys. */
+  public Write newBatch(UUID table, int bucket, String id, int rows, @Nullable Write previous) {
+    int[] all = IntStream.range(0, rows).toArray();
+    long[] keys = IntStream.of(all).mapToLong(row -> (writes + row) % 3).toArray();
+    Write write = new Write(history(table, bucket), id, writes++, all, keys, previous);
+    write.history.sent.put(id, write);
+    return write;
+  }
+
+  /** Nobody waits for this batch any longer, though it may still be logged. */
+  public void abandoned(Write batch) {
+    deadlines.refused(batch);
+  }
+
   /** Returns what names this sending. Tries under one ticket are one, and any other is its own. */
   public long sending(List<Write> shares, long ticket) {
     long sending = ticket == Place.NO_TICKET ? ++sentWithoutTicket : ticket;

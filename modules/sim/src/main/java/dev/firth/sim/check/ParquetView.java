@@ -58,10 +58,12 @@ final class ParquetView {
   }
 
   private ColumnDescriptor describe(String name, ColumnMetaData chunk) {
+    // A later column may have a nested field of the same name.
     boolean optional =
         footer.schema.stream()
-            .anyMatch(
-                e -> e.name.equals(name) && e.repetition_type == FieldRepetitionType.OPTIONAL);
+            .filter(e -> e.name.equals(name))
+            .limit(1)
+            .anyMatch(e -> e.repetition_type == FieldRepetitionType.OPTIONAL);
     var type = Types.optional(PrimitiveTypeName.valueOf(chunk.type.name())).named(name);
     return new ColumnDescriptor(new String[] {name}, type, 0, optional ? 1 : 0);
   }

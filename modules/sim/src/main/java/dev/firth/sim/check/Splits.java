@@ -1,6 +1,7 @@
 package dev.firth.sim.check;
 
 import dev.firth.sim.world.World;
+import dev.firth.wire.ProducerIds;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,11 @@ final class Splits {
     History.Split split = new History.Split(upper, lower.epoch);
     lower.splits.put(buckets, split);
     List<Write> writes =
-        lower.sent.values().stream().sorted(Comparator.comparingLong(w -> w.serial)).toList();
-    lower.sent.clear();
+        lower.sent.values().stream()
+            .filter(write -> !ProducerIds.isProduced(write.id))
+            .sorted(Comparator.comparingLong(w -> w.serial))
+            .toList();
+    writes.forEach(write -> lower.sent.remove(write.id));
     writes.forEach(write -> halve(write, split, buckets));
     world.mark("a bucket is split");
   }

@@ -102,6 +102,16 @@ public final class Admin {
         });
   }
 
+  /** Lets a table take Kafka's producers. */
+  public void takeProducers(TableName name) {
+    running++;
+    String change =
+        """
+        {"requirements": [],
+         "updates": [{"action": "set-properties", "updates": {"firth.bucketing": "producer"}}]}""";
+    api.catalog("POST", path(name), change, reply -> done("change of bucketing", reply, 409));
+  }
+
   /** Adds a column, or widens one. */
   public void changeSchema(TableName name) {
     running++;

@@ -1,5 +1,6 @@
 package dev.firth.sim.load;
 
+import dev.firth.rows.KafkaColumns;
 import dev.firth.rows.StreamLayout;
 import dev.firth.sim.check.Write;
 import dev.firth.wire.RowWriter;
@@ -23,10 +24,13 @@ final class Rows {
   /** One row of any key that no client has sent. */
   static ByteBuffer stranger(StreamLayout layout, long key) {
     List<Types.NestedField> columns =
-        layout.schema().columns().stream().filter(c -> !c.name().startsWith("_")).toList();
+        layout.schema().columns().stream().filter(c -> !StreamLayout.isPosition(c)).toList();
     RowWriter out = new RowWriter(32);
     int bitmap = out.putBitmap(columns.size());
     for (int i = 0; i < columns.size(); i++) {
+      if (KafkaColumns.ALL.contains(columns.get(i).name())) {
+        continue;
+      }
       out.setPresent(bitmap, i);
       if (columns.get(i).type().typeId() == Type.TypeID.INTEGER) {
         out.putInt(0);
@@ -40,13 +44,14 @@ final class Rows {
   /** A retry carries the same rows, so a column added since the {@code first} try stays null. */
   static ByteBuffer encode(StreamLayout layout, Schema first, Write write) {
     List<Types.NestedField> columns =
-        layout.schema().columns().stream().filter(c -> !c.name().startsWith("_")).toList();
+        layout.schema().columns().stream().filter(c -> !StreamLayout.isPosition(c)).toList();
 
     RowWriter out = new RowWriter(32 * write.rowCount());
     for (int row = 0; row < write.rowCount(); row++) {
       int bitmap = out.putBitmap(columns.size());
       for (int i = 0; i < columns.size(); i++) {
-        if (first.findField(columns.get(i).fieldId()) == null) {
+        if (first.findField(columns.get(i).fieldId()) == null
+            || KafkaColumns.ALL.contains(columns.get(i).name())) {
           continue;
         }
         long cell =
