@@ -71,7 +71,7 @@ def test_clones_of_a_spool_send_its_writes_once_and_each_their_own(
         with online.spooled_writer(table, clone) as writer:
             writer.write(row(seq))
             writer.flush()
-        assert [path.name for path in (clone / table).iterdir()] == ["cursor"]
+        assert {path.name for path in (clone / table).iterdir()} == {"cursor", "index"}
 
     assert written(cluster, table) == [0, 1, 2, 3, 4]
 
@@ -133,7 +133,7 @@ def test_writes_wait_for_their_table_and_a_full_spool_refuses_more(
         with pytest.raises(firth.FirthError, match="is full"):
             taken.extend(writer.write(row(seq)) for seq in range(100))
         assert 3800 < sum(path.stat().st_size for path in (tmp_path / table).iterdir()) <= 4000
-        with pytest.raises(firth.FirthError, match="at most 3726 bytes"):
+        with pytest.raises(firth.FirthError, match="at most 3654 bytes"):
             writer.write({"robot": "r" * 4000})
 
         client.create_table(table, SCHEMA, key="robot")
@@ -242,7 +242,8 @@ def test_a_record_is_confirmed_only_once_it_and_its_name_are_synced(
     spool = Spool(tmp_path / "new", 1 << 20)
     spool.append(b"first")
     (file,) = spool.folder.glob("0*")
-    assert synced == {p.stat().st_ino: p.stat().st_size for p in (tmp_path, spool.folder, file)}
+    paths = tmp_path, spool.folder, file, spool.folder / "index"
+    assert synced == {path.stat().st_ino: path.stat().st_size for path in paths}
 
     is_full = True
     with pytest.raises(OSError, match="No space"):
@@ -289,7 +290,8 @@ def test_a_bad_end_of_a_file_is_reported_only_if_it_was_confirmed(
 
     with online.spooled_writer(table, tmp_path) as writer:
         if harm != "torn":
-            with pytest.raises(firth.FirthError, match="The disk has damaged"):
+            cause = "The disk has damaged" if harm == "wrong_byte" else "deleted, cut or replaced"
+            with pytest.raises(firth.FirthError, match=cause):
                 writer.flush()
         writer.flush()
 
@@ -297,6 +299,26 @@ def test_a_bad_end_of_a_file_is_reported_only_if_it_was_confirmed(
     plain = online.writer(table)
     again = [plain.write(row(seq), id=i).result() for seq, i in enumerate(ids, 1)]
     assert [receipt.duplicate_rows for receipt in again] == duplicates
+
+
+def test_a_deleted_file_is_named_and_its_copy_can_be_put_back(
+    cluster: DevCluster, table: str, offline: firth.Client, online: firth.Client, tmp_path: Path
+) -> None:
+    for seq in range(2):
+        with offline.spooled_writer(table, tmp_path) as writer:
+            writer.write(row(seq))
+    file = max((tmp_path / table).glob("0*"))
+    copy = file.rename(tmp_path / "copy")
+
+    with online.spooled_writer(table, tmp_path) as writer:
+        writer.write(row(2))
+        with pytest.raises(firth.FirthError, match=f"deleted.*{file.name}.*put it back"):
+            writer.flush()
+    copy.rename(file)
+    with online.spooled_writer(table, tmp_path) as writer:
+        writer.flush()
+
+    assert written(cluster, table) == [0, 2, 1]
 
 
 def test_rows_that_the_table_adds_or_rescues_keep_their_place(

@@ -34,11 +34,30 @@ In another run, each client wrote 19,000 times, and had no network for the first
 ## Damage at the end of a file
 
 Unreadable bytes with no record after them were taken for a torn write. So damage to a file's last confirmed writes was only logged, and a cut between two records was not seen at all.
-Each segment now has a note beside it, `confirmed-NAME`: its confirmed length and a checksum, written after each append's sync. Bytes below that length that are unreadable or missing are set aside, and fail the next `flush`.
+Each segment then got a note beside it, `confirmed-NAME`: its confirmed length and a checksum, written after each append's sync. Bytes below that length that are unreadable or missing are set aside, and fail the next `flush`.
 The note is not in the segment, where the same cut would take it. Its 12 bytes count toward the spool's limit.
 
 It is not synced, as that would be a second sync for each write. So it may say too little after a power cut, and damage to the writes that it misses still passes for a tear. A segment that is deleted whole is not noticed either.
 The note's cost was not measured, and the figures below are from before it.
+
+## Missing files
+
+The notes have since become slots of one file, `index`: each segment's name and confirmed length, in 32 bytes. A listed segment with no file is read as an empty one, so it is reported as a cut is.
+The rivals were rejected by reasoning, and not built.
+
+| Option | Why not |
+|---|---|
+| A gap in the files' numbers | Misses the first and the last. Unsynced deletions leave gaps after a power cut |
+| A note without its segment | A cleaner that goes by age, or by name, takes both |
+| The first and last number, beside the cursor | A second mechanism beside the notes, and blind to an older copy of a segment with its note |
+| A list that is replaced by renaming | Needs free space to delete a segment, and rewrites every name each time |
+
+A slot is synced after its segment's first write, and cleared and synced before the segment is deleted. So no crash leaves a slot without its bytes.
+Opening lists any intact records that the index lacks, so losing the index alone costs nothing.
+The cursor had to be cleared too: it still pointed to the end of a missing file, so a copy that was put back would have been deleted unsent.
+That makes three more syncs for each segment of 4 MiB, and none for each write.
+
+A folder that is emptied, or restored whole with its index, still looks sound. Nothing in it can show otherwise.
 
 ## Speed
 

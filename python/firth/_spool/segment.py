@@ -1,6 +1,7 @@
 """One file of a spool. Each record is the file's marker, a length, a CRC-32 and the data."""
 
 import contextlib
+import io
 import os
 import secrets
 import struct
@@ -9,11 +10,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from firth._spool.folders import sync_folder
+from firth._spool.index import Slot, stem_of
 
 SUFFIX = ".python"
 HEADER = struct.Struct(">8sII")
-NOTE_PREFIX = "confirmed-"
-NOTE_BYTES = 12
+CURSOR_BYTES = 12
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,22 +39,25 @@ class Segment:
     The marker is random and is in the file's name. So neither a row's bytes, nor the blocks of a
     deleted file that a power cut exposes, can pass for a record.
 
-    A note beside the file has its confirmed length, which tells damage from a torn write. The note
-    is not synced, so after a power cut it may say too little, but never too much.
+    The index has its confirmed length, which tells damage from a torn write. Only the first length
+    is synced, so after a power cut the index may say too little, but never too much.
     """
 
-    def __init__(self, path: Path, is_new: bool = False) -> None:
+    def __init__(self, path: Path, slot: Slot, confirmed: int = 0, is_new: bool = False) -> None:
         self.path = path
+        self.slot = slot
+        self.confirmed = confirmed
         self._marker = bytes.fromhex(path.stem.partition("-")[2])
         self._file = path.open("xb", buffering=0) if is_new else None
-        self.note = path.with_name(NOTE_PREFIX + path.stem)
-        self.confirmed = self.offset_in(self.note.read_bytes()) if self.note.exists() else 0
-        # What was cut from the confirmed bytes is read as damage.
-        self.size = max(path.stat().st_size, self.confirmed)
+        # Confirmed bytes that are gone are read as damage.
+        self.size = max(path.stat().st_size if path.exists() else 0, confirmed)
 
     @classmethod
-    def create(cls, folder: Path, number: int) -> "Segment":
-        segment = cls(folder / f"{number:012}-{secrets.token_hex(8)}{SUFFIX}", is_new=True)
+    def create(cls, folder: Path, number: int, slot: Slot) -> "Segment":
+        stem = stem_of(number, secrets.randbits(64))
+        # Takes the slot's room on the disk now, while a failure can still fail the write.
+        slot.save(stem, 0, sync=False)
+        segment = cls(folder / (stem + SUFFIX), slot, is_new=True)
         sync_folder(folder)
         return segment
 
@@ -75,14 +79,25 @@ class Segment:
             self._file.truncate(self.size)
             raise
 
-    def save_note(self) -> None:
+    def confirm(self, length: int) -> None:
+        """Lists so many bytes, which are on the disk, in the index."""
+        is_first, self.confirmed = not self.confirmed, length
         # The record is safe and will be sent, so a full disk here must not fail its write.
         with contextlib.suppress(OSError):
-            descriptor = os.open(self.note, os.O_WRONLY | os.O_CREAT, 0o666)
-            try:
-                os.write(descriptor, self.cursor_at(self.confirmed))
-            finally:
-                os.close(descriptor)
+            self.slot.save(self.path.stem, length, sync=is_first)
+
+    def confirm_unlisted(self) -> None:
+        """Lists the records that the index has missed, through a crash or its own loss."""
+        offset = length = self.confirmed
+        while offset < self.size:
+            record = self.read(offset)
+            offset = record.end
+            if record.intact:
+                length = offset
+        if length > self.confirmed:
+            with self.path.open("rb") as file:
+                os.fsync(file.fileno())
+            self.confirm(length)
 
     def cursor_at(self, offset: int) -> bytes:
         """A place in this file. Its checksum covers the file's name, so it holds for no other."""
@@ -95,7 +110,8 @@ class Segment:
         return offset if cursor == self.cursor_at(offset) else 0
 
     def delete(self) -> None:
-        self.note.unlink(missing_ok=True)
+        # In this order, no crash leaves a listed segment without its file.
+        self.slot.clear()
         self.path.unlink(missing_ok=True)
 
     def is_in_place(self) -> bool:
@@ -112,7 +128,7 @@ class Segment:
 
     def read(self, start: int) -> Record:
         """The record that starts here, or else the bytes up to the next marker."""
-        with self.path.open("rb") as file:
+        with self.path.open("rb") if self.path.exists() else io.BytesIO() as file:
             file.seek(start)
             marker, length, checksum = HEADER.unpack(file.read(HEADER.size).ljust(HEADER.size))
             end = start + HEADER.size + length

@@ -25,6 +25,9 @@ _WINDOW_BYTES = 16 << 20
 _LONGEST_PAUSE_S = 5.0
 # The codes that may be a write's own fault. Any other says that the table is out of reach.
 _OWN_FAULTS = ("invalid", "too_large", "id_reused", "forbidden", "conflict")
+_AFTER_DAMAGE = (
+    "Later writes go on. If you have a whole copy of the file, close the writer and put it back"
+)
 
 
 @dataclass(slots=True)
@@ -172,7 +175,13 @@ class Sender:
         if record.start >= record.segment.confirmed and record.end == record.segment.size:
             _LOG.warning("Dropped an unfinished write: %s", where)
         else:
-            self._set_aside(record, "invalid", f"The disk has damaged {where}")
+            is_cut = len(record.data) < record.end - record.start
+            cause = (
+                "A file was deleted, cut or replaced, and lacks"
+                if is_cut
+                else "The disk has damaged"
+            )
+            self._set_aside(record, "invalid", f"{cause} {where}. {_AFTER_DAMAGE}")
 
     def _set_aside(self, record: Record, code: str, reason: str) -> None:
         self._spool.keep_as_refused(record, f"{code}: {reason}")

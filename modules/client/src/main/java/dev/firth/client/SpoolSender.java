@@ -29,6 +29,8 @@ final class SpoolSender {
   private static final int WINDOW_WRITES = 4096;
   private static final long WINDOW_BYTES = 16 << 20;
   private static final long LONGEST_PAUSE_MS = 5_000;
+  private static final String AFTER_DAMAGE =
+      ". Later writes go on. If you have a whole copy of the file, close the writer and put it back";
 
   private record Sent(Entry entry, CompletableFuture<?> outcome) {}
 
@@ -211,11 +213,14 @@ final class SpoolSender {
   }
 
   private void skip(Entry entry) throws IOException {
-    String where = entry.length() + " bytes at " + entry.name() + " in the spool of " + table;
     if (entry.state() == Entry.State.UNFINISHED) {
-      LOG.log(Level.WARNING, "Dropped an unfinished write: " + where);
+      LOG.log(Level.WARNING, "Dropped an unfinished write: " + entry.where());
     } else {
-      setAside(entry, new FirthException(ErrorCode.INVALID, "The disk has damaged " + where));
+      String cause =
+          entry.isCut()
+              ? "A file was deleted, cut or replaced, and lacks "
+              : "The disk has damaged ";
+      setAside(entry, new FirthException(ErrorCode.INVALID, cause + entry.where() + AFTER_DAMAGE));
     }
   }
 }

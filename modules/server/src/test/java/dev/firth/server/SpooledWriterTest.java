@@ -136,7 +136,7 @@ final class SpooledWriterTest {
           .hasMessageContaining("is full");
       File[] files = folder.resolve("t.full").toFile().listFiles();
       assertThat(Stream.of(files).mapToLong(File::length).sum()).isBetween(3900L, 4000L);
-      assertThat(writer.pendingBytes()).isBetween(3700L, 4000L);
+      assertThat(writer.pendingBytes()).isBetween(3400L, 4000L);
       assertThatThrownBy(() -> writer.flush(Duration.ZERO))
           .hasMessageContaining("still in the spool");
       assertThatThrownBy(() -> online.spooledWriter("t.full", folder))
@@ -213,13 +213,42 @@ final class SpooledWriterTest {
       try (SpooledWriter writer = online.spooledWriter("t.ends", spool)) {
         if (!harm.equals("torn")) {
           assertThatThrownBy(() -> writer.flush(PATIENCE))
-              .hasMessageContainingAll("Set aside", "The disk has damaged");
+              .hasMessageContainingAll(
+                  "Set aside",
+                  harm.equals("wrong") ? "The disk has damaged" : "deleted, cut or replaced");
         }
         writer.flush(PATIENCE);
       }
       assertThat(online.table("t.ends").written("r", ids))
           .containsExactly(!harm.equals("emptied"), harm.equals("torn"));
     }
+  }
+
+  @Test
+  void aDeletedFileIsNamedAndItsCopyCanBePutBack() throws IOException {
+    cluster.createTable("t.deleted", 1);
+    List<String> ids = new ArrayList<>();
+    try (SpooledWriter writer = offline.spooledWriter("t.deleted", folder)) {
+      ids.add(writer.write(ROW));
+    }
+    Path segment;
+    try (Stream<Path> files = Files.list(folder.resolve("t.deleted"))) {
+      segment = files.sorted().findFirst().orElseThrow();
+    }
+    Path copy = Files.move(segment, folder.resolve("copy"));
+
+    try (SpooledWriter writer = online.spooledWriter("t.deleted", folder)) {
+      ids.add(writer.write(ROW));
+      assertThatThrownBy(() -> writer.flush(PATIENCE))
+          .hasMessageContainingAll("deleted", segment.getFileName().toString(), "put it back");
+    }
+    assertThat(online.table("t.deleted").written("r", ids)).containsExactly(false, true);
+
+    Files.move(copy, segment);
+    try (SpooledWriter writer = online.spooledWriter("t.deleted", folder)) {
+      writer.flush(PATIENCE);
+    }
+    assertThat(online.table("t.deleted").written("r", ids)).containsExactly(true, true);
   }
 
   private static byte[] harmed(byte[] whole, String harm) {

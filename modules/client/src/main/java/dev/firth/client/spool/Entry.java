@@ -1,5 +1,6 @@
 package dev.firth.client.spool;
 
+import java.nio.file.Path;
 import java.util.Locale;
 
 /** A stretch of a spool's file: one record, or bytes that are none. */
@@ -14,11 +15,11 @@ public final class Entry {
 
   final long start;
   final long end;
-  private final String segment;
+  private final Path segment;
   private final byte[] data;
   private final State state;
 
-  Entry(String segment, long start, long end, byte[] data, State state) {
+  Entry(Path segment, long start, long end, byte[] data, State state) {
     this.segment = segment;
     this.start = start;
     this.end = end;
@@ -28,7 +29,7 @@ public final class Entry {
 
   /** Unique in the spool, and sorted as the records were written. */
   public String name() {
-    return String.format(Locale.ROOT, "%s-%010d", segment, start);
+    return String.format(Locale.ROOT, "%s-%010d", Folders.stem(segment), start);
   }
 
   /** What was appended or, if it is not intact, all of its bytes. */
@@ -36,9 +37,13 @@ public final class Entry {
     return data;
   }
 
-  /** The bytes that it took in its file, with any that are now missing. */
-  public long length() {
-    return end - start;
+  /** Whether its file ends before it does, or is gone. */
+  public boolean isCut() {
+    return state != State.INTACT && data.length < end - start;
+  }
+
+  public String where() {
+    return (end - start) + " bytes at " + start + " of " + segment;
   }
 
   public State state() {

@@ -24,42 +24,52 @@ import org.jspecify.annotations.Nullable;
  * marker is random and is in the file's name. So neither a row's bytes, nor the blocks of a deleted
  * file that a power cut exposes, can pass for a record.
  *
- * <p>A note beside the file has its confirmed length, which tells damage from a torn write. The
- * note is not synced, so after a power cut it may say too little, but never too much.
+ * <p>The index has its confirmed length, which tells damage from a torn write. Only the first
+ * length is synced, so after a power cut the index may say too little, but never too much.
  */
 final class Segment {
   static final String SUFFIX = ".jvm";
   static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
-  static final String NOTE_PREFIX = "confirmed-";
-  static final int NOTE_BYTES = Long.BYTES + Integer.BYTES;
+  static final int CURSOR_BYTES = Long.BYTES + Integer.BYTES;
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  record Name(long number, long marker) {
+    static Name of(Path file) {
+      String[] parts = Folders.stem(file).split("-", 2);
+      return new Name(Long.parseLong(parts[0]), HexFormat.fromHexDigitsToLong(parts[1]));
+    }
+
+    Path in(Path folder) {
+      return folder.resolve(String.format(Locale.ROOT, "%012d-%016x%s", number, marker, SUFFIX));
+    }
+  }
+
   final Path path;
-  final Path note;
   long size;
 
   private long confirmed;
-  private final String stem;
-  private final long marker;
+  private final Name name;
+  private final Index index;
 
   /** Not a channel, which the interrupt of any one caller would close. */
   private @Nullable RandomAccessFile out;
 
   private @Nullable Object fileKey;
 
-  Segment(Path path) throws IOException {
+  Segment(Path path, Index index, long confirmed) throws IOException {
     this.path = path;
-    stem = Folders.stem(path);
-    marker = HexFormat.fromHexDigitsToLong(stem.substring(stem.indexOf('-') + 1));
-    note = path.resolveSibling(NOTE_PREFIX + stem);
-    confirmed = Files.exists(note) ? offsetIn(Files.readAllBytes(note)) : 0;
-    // What was cut from the confirmed bytes is read as damage.
-    size = Math.max(Files.size(path), confirmed);
+    this.index = index;
+    this.confirmed = confirmed;
+    name = Name.of(path);
+    // Confirmed bytes that are gone are read as damage.
+    size = Math.max(Files.notExists(path) ? 0 : Files.size(path), confirmed);
   }
 
-  static Segment create(Path folder, long number) throws IOException {
-    String name = String.format(Locale.ROOT, "%012d-%016x%s", number, RANDOM.nextLong(), SUFFIX);
-    Segment segment = new Segment(Files.createFile(folder.resolve(name)));
+  static Segment create(Path folder, long number, Index index) throws IOException {
+    Name name = new Name(number, RANDOM.nextLong());
+    // Takes the slot's room on the disk now, while a failure can still fail the write.
+    index.reserve();
+    Segment segment = new Segment(Files.createFile(name.in(folder)), index, 0);
     Folders.sync(folder);
     segment.out = new RandomAccessFile(segment.path.toFile(), "rw");
     segment.fileKey = segment.fileKeyAtPath();
@@ -85,7 +95,7 @@ final class Segment {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     try {
       file.seek(size);
-      file.write(header.putLong(marker).putInt(data.length).putInt(checksum(data)).array());
+      file.write(header.putLong(name.marker()).putInt(data.length).putInt(checksum(data)).array());
       file.write(data);
       file.getFD().sync();
     } catch (IOException e) {
@@ -94,18 +104,36 @@ final class Segment {
     }
   }
 
-  void confirm(long addedBytes) {
-    size += addedBytes;
-    confirmed = size;
-    try (RandomAccessFile file = new RandomAccessFile(note.toFile(), "rw")) {
-      file.write(cursorAt(confirmed));
+  /** Lists so many bytes, which are on the disk, in the index. */
+  void confirm(long length) {
+    boolean isFirst = confirmed == 0;
+    confirmed = length;
+    try {
+      index.save(name, length, isFirst);
     } catch (IOException ignored) {
       // The record is safe and will be sent, so a full disk here must not fail its write.
     }
   }
 
+  /** Lists the records that the index has missed, through a crash or its own loss. */
+  void confirmUnlisted() throws IOException {
+    long length = confirmed;
+    for (long offset = confirmed; offset < size; ) {
+      Entry entry = read(offset);
+      offset = entry.end;
+      if (entry.state() == Entry.State.INTACT) {
+        length = offset;
+      }
+    }
+    if (length > confirmed) {
+      Folders.sync(path);
+      confirm(length);
+    }
+  }
+
   void delete() throws IOException {
-    Files.deleteIfExists(note);
+    // In this order, no crash leaves a listed segment without its file.
+    index.remove(name);
     Files.deleteIfExists(path);
   }
 
@@ -119,16 +147,19 @@ final class Segment {
 
   /** The record that starts here, or else the bytes up to the next marker. */
   Entry read(long start) throws IOException {
+    if (Files.notExists(path)) {
+      return damageAt(start, new byte[0]);
+    }
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
       long present = Math.max(0, Math.min(size, file.length()) - start);
       long most = present - HEADER_BYTES;
       if (most > 0) {
         ByteBuffer header = ByteBuffer.wrap(read(file, start, HEADER_BYTES));
-        int length = header.getLong() == marker ? header.getInt() : 0;
+        int length = header.getLong() == name.marker() ? header.getInt() : 0;
         if (length > 0 && length <= most) {
           byte[] data = read(file, start + HEADER_BYTES, length);
           if (checksum(data) == header.getInt()) {
-            return new Entry(stem, start, start + HEADER_BYTES + length, data, Entry.State.INTACT);
+            return new Entry(path, start, start + HEADER_BYTES + length, data, Entry.State.INTACT);
           }
         }
       }
@@ -146,18 +177,18 @@ final class Segment {
   private Entry damageAt(long start, byte[] rest) {
     ByteBuffer bytes = ByteBuffer.wrap(rest);
     for (int i = 1; i + Long.BYTES <= rest.length; i++) {
-      if (bytes.getLong(i) == marker) {
-        return new Entry(stem, start, start + i, Arrays.copyOf(rest, i), Entry.State.DAMAGED);
+      if (bytes.getLong(i) == name.marker()) {
+        return new Entry(path, start, start + i, Arrays.copyOf(rest, i), Entry.State.DAMAGED);
       }
     }
     Entry.State state = start < confirmed ? Entry.State.DAMAGED : Entry.State.UNFINISHED;
-    return new Entry(stem, start, size, rest, state);
+    return new Entry(path, start, size, rest, state);
   }
 
   /** A place in this file. Its checksum covers the file's name, so it holds for no other. */
   byte[] cursorAt(long offset) {
-    int checksum = checksum((stem + offset).getBytes(UTF_8));
-    return ByteBuffer.allocate(NOTE_BYTES).putLong(offset).putInt(checksum).array();
+    int checksum = checksum((Folders.stem(path) + offset).getBytes(UTF_8));
+    return ByteBuffer.allocate(CURSOR_BYTES).putLong(offset).putInt(checksum).array();
   }
 
   /** Zero, unless the cursor is a sound one of this file. */
@@ -166,7 +197,7 @@ final class Segment {
     return Arrays.equals(cursor, cursorAt(offset)) ? offset : 0;
   }
 
-  private static int checksum(byte[] data) {
+  static int checksum(byte[] data) {
     CRC32 crc = new CRC32();
     crc.update(data);
     return (int) crc.getValue();

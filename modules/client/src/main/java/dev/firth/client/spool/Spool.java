@@ -6,14 +6,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileLock;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +31,7 @@ public final class Spool implements Closeable {
   private static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
 
   private final Path folder;
+  private final Index index;
   private final Refusals refusals;
   private final long maxBytes;
   private final long segmentBytes;
@@ -58,6 +59,7 @@ public final class Spool implements Closeable {
   private Spool(Path folder, long maxBytes) throws IOException {
     this.folder = folder;
     this.maxBytes = maxBytes;
+    index = new Index(folder.resolve("index"));
     refusals = new Refusals(folder.resolve("refused"));
     segmentBytes = Math.min(SEGMENT_BYTES, maxBytes / LEAST_SEGMENTS);
     cursor = new RandomAccessFile(folder.resolve("cursor").toFile(), "rw");
@@ -92,33 +94,26 @@ public final class Spool implements Closeable {
   }
 
   private void recover() throws IOException {
-    for (Path file : Folders.numberedFiles(folder)) {
+    Map<Segment.Name, Long> listed = index.load();
+    Set<Path> files = new TreeSet<>(Folders.numberedFiles(folder));
+    listed.keySet().forEach(name -> files.add(name.in(folder)));
+    lastNumber = Folders.lastNumber(refusals.folder());
+    for (Path file : files) {
       if (!file.toString().endsWith(Segment.SUFFIX)) {
         throw new FirthException(
             ErrorCode.INVALID, "The Java client cannot read " + file + ". Give it its own folder");
       }
-      segments.add(new Segment(file));
+      Segment.Name name = Segment.Name.of(file);
+      Segment segment = new Segment(file, index, listed.getOrDefault(name, 0L));
+      segment.confirmUnlisted();
+      segments.add(segment);
+      lastNumber = Math.max(lastNumber, name.number());
     }
-    deleteOrphanNotes();
-    lastNumber = Math.max(Folders.lastNumber(folder), Folders.lastNumber(refusals.folder()));
     start = segments.isEmpty() ? 0 : savedPlaceIn(segments.get(0));
     appendedBytes = segments.stream().mapToLong(segment -> segment.size).sum() - start;
     refusedBytes = refusals.size();
     rewind();
     deleteFinished();
-  }
-
-  private void deleteOrphanNotes() throws IOException {
-    Set<Path> needed = new HashSet<>();
-    segments.forEach(segment -> needed.add(segment.note));
-    try (DirectoryStream<Path> notes =
-        Files.newDirectoryStream(folder, Segment.NOTE_PREFIX + "*")) {
-      for (Path note : notes) {
-        if (!needed.contains(note)) {
-          Files.delete(note);
-        }
-      }
-    }
   }
 
   private long savedPlaceIn(Segment first) throws IOException {
@@ -162,7 +157,8 @@ public final class Spool implements Closeable {
     requireOwn(segment);
     synchronized (this) {
       long bytes = (long) Segment.HEADER_BYTES + data.length;
-      segment.confirm(bytes);
+      segment.size += bytes;
+      segment.confirm(segment.size);
       appendedBytes += bytes;
       if (segment.size >= segmentBytes) {
         segment.seal();
@@ -266,13 +262,14 @@ public final class Spool implements Closeable {
   }
 
   private synchronized void requireRoom(long bytes) throws IOException {
-    long most = maxBytes - segmentBytes - 2L * Segment.NOTE_BYTES;
+    long most = maxBytes - segmentBytes - 3L * Index.SLOT_BYTES;
     if (bytes > most) {
       throw new FirthException(
           ErrorCode.TOO_LARGE, "This spool takes writes of at most " + most + " bytes");
     }
-    long notes = Segment.NOTE_BYTES * (segments.size() + 1L);
-    long free = maxBytes - start - pendingBytes() - notes - bytes;
+    // One more slot is for a new segment, and one stands for the cursor.
+    long slots = Index.SLOT_BYTES * (segments.size() + 2L);
+    long free = maxBytes - start - pendingBytes() - slots - bytes;
     if (refusedBytes > free && free >= 0) {
       // Someone may have deleted refused writes.
       refusedBytes = refusals.size();
@@ -288,13 +285,17 @@ public final class Spool implements Closeable {
   private synchronized Segment openSegment() throws IOException {
     requireOpen();
     if (segments.isEmpty() || segments.get(segments.size() - 1).isSealed()) {
-      segments.add(Segment.create(folder, ++lastNumber));
+      segments.add(Segment.create(folder, ++lastNumber, index));
     }
     return segments.get(segments.size() - 1);
   }
 
   private void deleteFinished() throws IOException {
     while (!segments.isEmpty() && segments.get(0).isSealed() && start >= segments.get(0).size) {
+      // If a copy of the file is ever put back, it must be read from its start.
+      cursor.seek(0);
+      cursor.write(new byte[Segment.CURSOR_BYTES]);
+      cursor.getFD().sync();
       segments.get(0).delete();
       segments.remove(0);
       start = 0;
