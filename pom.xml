@@ -26,6 +26,7 @@
     <module>modules/cluster</module>
     <module>modules/node</module>
     <module>modules/server</module>
+    <module>modules/kafka</module>
     <module>modules/importer</module>
     <module>modules/local</module>
     <module>modules/bench</module>
@@ -128,6 +129,11 @@
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <version>1.6.0-1</version>
+      </dependency>
+      <dependency>
+        <groupId>at.yawk.lz4</groupId>
+        <artifactId>lz4-java</artifactId>
+        <version>1.14.1</version>
       </dependency>
       <dependency>
         <groupId>org.roaringbitmap</groupId>

@@ -31,6 +31,7 @@ class Node:
     http: str
     flight: str
     pid: int
+    kafka: str = ""
 
     def is_ready(self) -> bool:
         try:
@@ -58,7 +59,10 @@ class DevCluster:
         info = json.loads((directory / "cluster.json").read_text())
         self.directory = directory
         self.store: dict[str, Any] = info["store"]
-        self.nodes = [Node(n["name"], n["http"], n["flight"], n["pid"]) for n in info["nodes"]]
+        self.nodes = [
+            Node(n["name"], n["http"], n["flight"], n["pid"], n.get("kafka", ""))
+            for n in info["nodes"]
+        ]
         self.url = self.nodes[0].http
 
     def environment(self) -> dict[str, str]:

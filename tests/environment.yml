@@ -11,6 +11,7 @@ dependencies:
   - polars
   - pyspark=4.1
   - boto3
+  - python-confluent-kafka=2.14
   - minio-server
   - pip
   - setuptools

@@ -37,7 +37,7 @@ final class DevCommand implements Callable<Integer> {
   @Option(
       names = "--port",
       description =
-          "The store's port; each node takes the next two. 0 picks free ones (${DEFAULT-VALUE}).")
+          "The store's port; each node takes the next three. 0 picks free ones (${DEFAULT-VALUE}).")
   int port = 8470;
 
   @Option(
@@ -79,7 +79,11 @@ final class DevCommand implements Callable<Integer> {
     StringBuilder text = new StringBuilder("Firth is ready. Ctrl-C stops it.\n\n");
     text.append("  %-8s %s\n".formatted("store", info.store().endpoint()));
     info.nodes()
-        .forEach(n -> text.append("  %-8s %s  %s\n".formatted(n.name(), n.http(), n.flight())));
+        .forEach(
+            n ->
+                text.append(
+                    "  %-8s %s  %s  Kafka %s\n"
+                        .formatted(n.name(), n.http(), n.flight(), n.kafka())));
     return text
         + """
 

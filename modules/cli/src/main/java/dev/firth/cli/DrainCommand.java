@@ -12,7 +12,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "drain",
     description = "Has the node at --url hand over its buckets, leave the cluster and exit.",
-    footer = {"", "Example:", "  firth drain --url http://127.0.0.1:8473"})
+    footer = {"", "Example:", "  firth drain --url http://127.0.0.1:8474"})
 final class DrainCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 

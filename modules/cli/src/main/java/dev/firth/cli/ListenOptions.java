@@ -29,6 +29,18 @@ final class ListenOptions {
           "Where other nodes and clients reach this node (--host, or this machine's name).")
   @Nullable String advertise;
 
+  @Option(
+      names = "--kafka-port",
+      paramLabel = "PORT",
+      description = "The port for Kafka clients (none).")
+  @Nullable Integer kafkaPort;
+
+  @Option(
+      names = "--kafka-advertise",
+      paramLabel = "HOST[:PORT]",
+      description = "Where Kafka clients reach this node (the host of --advertise).")
+  @Nullable String kafkaAdvertise;
+
   @Option(names = "--tls-cert", paramLabel = "PEM", description = "The node's certificate chain.")
   @Nullable Path certificate;
 
@@ -67,6 +79,24 @@ final class ListenOptions {
         + flight().getPort();
   }
 
+  @Nullable InetSocketAddress kafka() {
+    return kafkaPort == null ? null : address(kafkaPort);
+  }
+
+  /** The {@code host:port} that Kafka clients are given, if they are served. */
+  @Nullable String kafkaAddress() throws IOException {
+    if (kafkaPort == null) {
+      if (kafkaAdvertise != null) {
+        throw new IllegalArgumentException("--kafka-advertise needs --kafka-port");
+      }
+      return null;
+    } else if (kafkaAdvertise == null) {
+      return advertised().getHost() + ":" + kafkaPort;
+    }
+    URI given = hostAndPort("--kafka-advertise", kafkaAdvertise);
+    return given.getHost() + ":" + (given.getPort() < 0 ? kafkaPort : given.getPort());
+  }
+
   @Nullable Tls tls() throws IOException {
     if ((certificate == null) != (key == null)) {
       throw new IllegalArgumentException("--tls-cert and --tls-key go together");
@@ -91,10 +121,14 @@ final class ListenOptions {
       boolean wildcard = InetAddress.getByName(host).isAnyLocalAddress();
       name = wildcard ? InetAddress.getLocalHost().getCanonicalHostName() : host;
     }
+    return hostAndPort("--advertise", name);
+  }
+
+  private static URI hostAndPort(String option, String name) {
     boolean bare = !name.startsWith("[") && NetUtil.isValidIpV6Address(name);
     URI uri = URI.create("http://" + (bare ? "[" + name + "]" : name));
     if (uri.getHost() == null || !uri.getPath().isEmpty()) {
-      throw new IllegalArgumentException("--advertise takes HOST or HOST:PORT, not '" + name + "'");
+      throw new IllegalArgumentException(option + " takes HOST or HOST:PORT, not '" + name + "'");
     }
     return uri;
   }

@@ -1,6 +1,7 @@
 package dev.firth.cli;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.firth.kafka.KafkaListener;
 import dev.firth.node.NodeSettings;
 import dev.firth.runtime.Futures;
 import dev.firth.server.NodeServer;
@@ -11,6 +12,7 @@ import dev.firth.store.s3.S3Settings;
 import dev.firth.store.s3.S3Store;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
@@ -104,7 +106,11 @@ final class ServeCommand implements Callable<Integer> {
     S3Settings s3 = store.settings(location, new Encryption(sse, sseKmsKeyId));
     CompilerDirectives.install();
     NodeServer server = new NodeServer(settings, threads -> new S3Store(s3, threads));
-    server.start();
+    if (listen.kafka() instanceof InetSocketAddress kafka) {
+      server.start(new KafkaListener(kafka));
+    } else {
+      server.start();
+    }
     NodeSettings node = settings.node();
     LOG.info("{} is ready at {} and {}", node.name(), node.url(), node.flightUrl());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> drainAndHalt(server), "drain"));
@@ -139,6 +145,7 @@ final class ServeCommand implements Callable<Integer> {
             name == null ? URI.create(url).getAuthority() : name,
             url,
             listen.flightUrl(),
+            listen.kafkaAddress(),
             onePercent * BUFFER_PERCENT,
             onePercent * ID_PERCENT,
             onePercent * TABLE_PERCENT,

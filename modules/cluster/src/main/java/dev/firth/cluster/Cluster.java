@@ -77,6 +77,7 @@ public final class Cluster implements Writes, Owners {
       String name,
       String url,
       String flightUrl,
+      @Nullable String kafka,
       long bufferBytes,
       long idBytes,
       long schemaBytes,
@@ -200,6 +201,16 @@ public final class Cluster implements Writes, Owners {
     return lookUp(name)
         .thenCompose(
             table -> serving().atlas.map(table, tables.committer(name).orElse(self()).name()));
+  }
+
+  /** Each bucket's owner, if it has one. Unlike {@link #buckets}, this assigns none. */
+  public CompletableFuture<List<Optional<Member>>> owners(TableName name) {
+    return lookUp(name).thenCompose(table -> serving().atlas.owners(table));
+  }
+
+  /** The members that seem well, in order of name. */
+  public List<Member> healthy() {
+    return current.health.healthy();
   }
 
   @Override
@@ -503,7 +514,12 @@ public final class Cluster implements Writes, Owners {
     Loop loop = world.loop();
     Context context =
         new Context(
-            new Member(loop.nonce(), settings.name(), settings.url(), settings.flightUrl()),
+            new Member(
+                loop.nonce(),
+                settings.name(),
+                settings.url(),
+                settings.flightUrl(),
+                settings.kafka()),
             new Lifetime(loop),
             loop,
             world.storage(),

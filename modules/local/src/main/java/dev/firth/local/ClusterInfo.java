@@ -14,5 +14,5 @@ public record ClusterInfo(Store store, List<Node> nodes) {
       List<Long> pids) {}
 
   /** A node. Its name is also its access key on the store. */
-  public record Node(String name, String http, String flight, long pid) {}
+  public record Node(String name, String http, String flight, String kafka, long pid) {}
 }

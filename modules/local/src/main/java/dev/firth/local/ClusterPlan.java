@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster to start on this machine.
  *
  * @param dir holds the store's data, the logs and {@code cluster.json}
- * @param port the first of consecutive ports: one for each store process, then two for each node.
+ * @param port the first of consecutive ports: one for each store process, then three for each node.
  *     Zero picks a free range.
  * @param latency the store's delay in milliseconds, such as {@code 50-200}
  * @param nodeMemory for each node, such as {@code 2g}

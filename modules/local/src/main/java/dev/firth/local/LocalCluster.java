@@ -37,6 +37,9 @@ public final class LocalCluster implements AutoCloseable {
   private static final Pattern MEMBERS = Pattern.compile("(?m)^firth_members ([0-9]+)");
   private static final int PROBE_TIMEOUT_MS = 1_000;
 
+  /** HTTP, Flight and Kafka, in that order. */
+  private static final int PORTS_PER_NODE = 3;
+
   /** More of the environment for a node, given its index and the store that it will use. */
   public interface NodeSettings {
     Map<String, String> of(int index, ClusterInfo.Store store);
@@ -53,7 +56,7 @@ public final class LocalCluster implements AutoCloseable {
   private LocalCluster(ClusterPlan plan, NodeSettings settingsOfNode) throws IOException {
     this.plan = plan;
     this.settingsOfNode = settingsOfNode;
-    firstPort = Ports.claim(plan.port(), plan.storeProcesses() + 2 * plan.nodes());
+    firstPort = Ports.claim(plan.port(), plan.storeProcesses() + PORTS_PER_NODE * plan.nodes());
     secret = secretIn(plan.dir());
     Files.createDirectories(logs());
     String trusted = plan.nodeEnvironment().get("FIRTH_TLS_CA");
@@ -169,6 +172,7 @@ public final class LocalCluster implements AutoCloseable {
             "serve",
             "--name=" + name,
             "--port=" + httpPort(index),
+            "--kafka-port=" + kafkaPort(index),
             "--store=s3://" + store.bucket(),
             "--region=" + store.region(),
             "--memory=" + plan.nodeMemory());
@@ -257,6 +261,7 @@ public final class LocalCluster implements AutoCloseable {
         nodeName(index),
         (secure ? "https" : "http") + "://127.0.0.1:" + port,
         (secure ? "grpc+tls" : "grpc") + "://127.0.0.1:" + (port + 1),
+        "127.0.0.1:" + kafkaPort(index),
         node(index).pid());
   }
 
@@ -277,7 +282,11 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private int httpPort(int index) {
-    return firstPort + plan.storeProcesses() + 2 * index;
+    return firstPort + plan.storeProcesses() + PORTS_PER_NODE * index;
+  }
+
+  private int kafkaPort(int index) {
+    return httpPort(index) + 2;
   }
 
   private static String nodeName(int index) {

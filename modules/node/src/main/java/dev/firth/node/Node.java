@@ -2,6 +2,7 @@ package dev.firth.node;
 
 import dev.firth.cluster.BucketMap;
 import dev.firth.cluster.Cluster;
+import dev.firth.cluster.Member;
 import dev.firth.cluster.NodeStatus;
 import dev.firth.cluster.Writes;
 import dev.firth.cluster.follow.BucketReader;
@@ -26,6 +27,7 @@ import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -59,6 +61,7 @@ public final class Node {
                 settings.name(),
                 settings.url(),
                 settings.flightUrl(),
+                settings.kafka(),
                 settings.bufferBytes(),
                 settings.idBytes(),
                 settings.tableBytes(),
@@ -140,6 +143,21 @@ public final class Node {
 
   public CompletableFuture<BucketMap> buckets(TableName table) {
     return cluster.buckets(table);
+  }
+
+  /** See {@link Cluster#owners}. */
+  public CompletableFuture<List<Optional<Member>>> owners(TableName table) {
+    return cluster.owners(table);
+  }
+
+  /** As {@link #members}, with all their addresses. */
+  public List<Member> healthy() {
+    return cluster.healthy();
+  }
+
+  /** Fails unless the node has joined its cluster and is {@link Cluster#inService}. */
+  public CompletableFuture<Void> inService() {
+    return cluster.isOpen().thenCompose(_ -> cluster.inService());
   }
 
   /** The cluster's time of day. */

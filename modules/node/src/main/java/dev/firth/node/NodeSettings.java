@@ -1,10 +1,12 @@
 package dev.firth.node;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator chooses for a node.
  *
+ * @param kafka the {@code host:port} that it gives Kafka clients, if it serves them
  * @param bufferBytes the memory for rows that are not yet in an uploaded file
  * @param idBytes the memory for write IDs
  * @param tableBytes the memory for what is cached of tables' metadata
@@ -15,8 +17,22 @@ public record NodeSettings(
     String name,
     String url,
     String flightUrl,
+    @Nullable String kafka,
     long bufferBytes,
     long idBytes,
     long tableBytes,
     Map<String, String> readerConfig,
-    long graceMs) {}
+    long graceMs) {
+  /** A node without a Kafka port. */
+  public NodeSettings(
+      String name,
+      String url,
+      String flightUrl,
+      long bufferBytes,
+      long idBytes,
+      long tableBytes,
+      Map<String, String> readerConfig,
+      long graceMs) {
+    this(name, url, flightUrl, null, bufferBytes, idBytes, tableBytes, readerConfig, graceMs);
+  }
+}

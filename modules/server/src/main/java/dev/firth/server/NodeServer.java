@@ -44,6 +44,7 @@ import dev.firth.wire.Frames;
 import io.grpc.Server;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +54,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A node with its threads and its two ports. */
+/** A node with its threads and its ports. */
 public final class NodeServer implements AutoCloseable {
   /** How long a drained node goes on answering, so that its last answers reach their senders. */
   private static final long LINGER_MS = 500;
@@ -102,7 +103,7 @@ public final class NodeServer implements AutoCloseable {
   }
 
   /** Checks the store, listens, and returns once the node has joined its cluster. */
-  public void start() throws IOException {
+  public void start(Listener... more) throws IOException {
     var probe =
         Futures.enter(
             loop, () -> StoreProbe.check(loop, environment.store(), environment.pulseStore()));
@@ -113,7 +114,7 @@ public final class NodeServer implements AutoCloseable {
     prefix.join();
     Node started = onLoop(() -> node = new Node(environment, settings.node()));
     Acquaintances acquaintances = onLoop(() -> new Acquaintances(loop, peers, started.identity()));
-    listen(started, acquaintances, loadRules(started));
+    listen(started, acquaintances, loadRules(started), List.of(more));
     for (ReloadedFiles<?> files : settings.reloadedFiles()) {
       var _ = reloader.scheduleWithFixedDelay(files::reload, 0, RELOAD_MS, TimeUnit.MILLISECONDS);
     }
@@ -189,7 +190,8 @@ public final class NodeServer implements AutoCloseable {
     return rules;
   }
 
-  private void listen(Node served, Acquaintances acquaintances, @Nullable SharedRules rules)
+  private void listen(
+      Node served, Acquaintances acquaintances, @Nullable SharedRules rules, List<Listener> more)
       throws IOException {
     BodyBudget bodies = new BodyBudget(settings.bodyBytes(), loop::nowMs);
     Connections connections = new Connections(settings.connections(), loop::nowMs);
@@ -243,6 +245,11 @@ public final class NodeServer implements AutoCloseable {
     http = port;
     port.listen(settings.http(), threads.io(), connections);
     flight = puts.listen(settings.flight(), settings.tls());
+    for (Listener listener : more) {
+      listener.listen(
+          new NodeServices(
+              settings, loop, threads, served, peers, intake, gate, bodies, connections, metrics));
+    }
   }
 
   private Upgrades upgrades(Node served, Intake intake, BodyBudget bodies, FlightServer puts) {

@@ -14,6 +14,7 @@ import java.util.AbstractList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -28,6 +29,7 @@ public final class Atlas {
   private final Context context;
   private final Directory directory;
   private final Map<TableRef, Cached> maps = new HashMap<>();
+  private final Map<TableRef, Cached> peeks = new HashMap<>();
 
   public Atlas(Context context, Directory directory) {
     this.context = context;
@@ -37,12 +39,28 @@ public final class Atlas {
 
   /** Every bucket's owner. A bucket that has none is given one. */
   public CompletableFuture<BucketMap> map(StreamTable table, String committer) {
-    Cached cached = maps.get(table.ref());
+    return cached(maps, table, bucket -> directory.locate(table.ref(), bucket))
+        .thenApply(reads -> describe(table, committer, reads));
+  }
+
+  /** Every bucket's owner, if it has one. */
+  public CompletableFuture<List<Optional<Member>>> owners(StreamTable table) {
+    return cached(peeks, table, bucket -> directory.peek(table.ref(), bucket))
+        .thenApply(
+            reads ->
+                reads.stream().map(read -> Optional.ofNullable(read.record().owner())).toList());
+  }
+
+  private CompletableFuture<List<BucketRecords.Read>> cached(
+      Map<TableRef, Cached> cache,
+      StreamTable table,
+      Function<Integer, CompletableFuture<BucketRecords.Read>> read) {
+    Cached cached = cache.get(table.ref());
     if (cached == null || stale(cached) || cached.buckets() != table.layout().buckets()) {
-      cached = read(table.layout().buckets(), bucket -> directory.locate(table.ref(), bucket));
-      maps.put(table.ref(), cached);
+      cached = read(table.layout().buckets(), read);
+      cache.put(table.ref(), cached);
     }
-    return cached.reads().thenApply(reads -> describe(table, committer, reads));
+    return cached.reads();
   }
 
   /** A view of what all callers share, so that a burst of them costs no memory for each bucket. */
@@ -80,6 +98,7 @@ public final class Atlas {
   }
 
   private void evict() {
-    maps.values().removeIf(cached -> stale(cached));
+    maps.values().removeIf(this::stale);
+    peeks.values().removeIf(this::stale);
   }
 }

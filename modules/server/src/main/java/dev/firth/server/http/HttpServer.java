@@ -3,16 +3,10 @@ package dev.firth.server.http;
 import dev.firth.server.auth.Gate;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
-import dev.firth.server.net.Refusals;
+import dev.firth.server.net.ListeningSocket;
 import dev.firth.server.net.Tls;
-import dev.firth.store.http.Transport;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -25,16 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP port. It closes with its threads. */
 public final class HttpServer extends ChannelInitializer<SocketChannel> {
-  /** Room for a whole fleet that reconnects at once; the kernel may allow less. */
-  private static final int BACKLOG = 65_535;
-
-  /**
-   * Large enough from the start that a typical write takes one system call. A busy connection gets
-   * many reads a turn, since a stream thread may nap between turns.
-   */
-  private static final RecvByteBufAllocator READS =
-      new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 256 << 10).maxMessagesPerRead(32);
-
   private static final int IDLE_S = 120;
 
   /** How long a connection that came past the limit may stay, unless it is another node's. */
@@ -73,20 +57,7 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
   public void listen(InetSocketAddress address, EventLoopGroup io, Connections connections)
       throws IOException {
     int bytesEach = CONNECTION_BYTES + (tls == null ? 0 : Tls.CONNECTION_BYTES);
-    ChannelFuture bound =
-        new ServerBootstrap()
-            .group(io)
-            .channel(Transport.serverSocket(io))
-            .option(ChannelOption.SO_BACKLOG, BACKLOG)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(ChannelOption.RECVBUF_ALLOCATOR, READS)
-            .handler(connections.acceptor(bytesEach, true))
-            .childHandler(this)
-            .bind(address)
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      throw Refusals.cannotListen(address, bound.cause());
-    }
+    ListeningSocket.bind(address, io, connections.acceptor(bytesEach, true), this);
   }
 
   /** Completes, on any thread, when the requests that are under way now have been answered. */

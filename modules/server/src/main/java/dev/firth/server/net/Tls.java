@@ -21,8 +21,8 @@ import org.bouncycastle.openssl.PEMParser;
 import org.jspecify.annotations.Nullable;
 
 /**
- * TLS, by BoringSSL, for a node's two ports and for its connections to other nodes. Ask for a
- * context for each new connection, since the files may have been reloaded.
+ * TLS, by BoringSSL, for a node's ports and for its connections to other nodes. Ask for a context
+ * for each new connection, since the files may have been reloaded.
  */
 public final class Tls {
   /** What TLS adds to the memory of an idle connection. */

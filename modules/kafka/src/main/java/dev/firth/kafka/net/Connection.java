@@ -1,0 +1,198 @@
+package dev.firth.kafka.net;
+
+import dev.firth.server.auth.Caller;
+import dev.firth.server.net.BodyBudget;
+import dev.firth.server.net.Connections;
+import dev.firth.server.net.Refusals;
+import dev.firth.wire.Limits;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's connection. Its requests are worked on side by side and answered in order. It is not
+ * read while too many are unanswered, or while the client does not read its answers.
+ */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  /** librdkafka sends a Produce for each partition, and all of them wait for the same segment. */
+  static final int MAX_UNANSWERED = 1_024;
+
+  private static final long MAX_UNANSWERED_BYTES = 2L * Limits.WRITE_BYTES;
+
+  /** What an unanswered request takes beyond its bytes. */
+  private static final int REQUEST_OVERHEAD_BYTES = 1_024;
+
+  private record Exchange(
+      RequestHeader header,
+      int bytes,
+      BodyBudget.Claim memory,
+      boolean wantsAnswer,
+      CompletableFuture<? extends ApiMessage> answer) {}
+
+  private final Channel channel;
+  private final Apis apis;
+  private final Session session;
+  private final FrameReader frames;
+  private final BodyBudget budget;
+  private final Queue<Exchange> unanswered = new ArrayDeque<>();
+  private long unansweredBytes;
+  private boolean advancing;
+
+  Connection(Channel channel, Apis apis, BodyBudget budget) {
+    this.channel = channel;
+    this.apis = apis;
+    this.budget = budget;
+    Runnable closer = Refusals.closer(channel);
+    frames = new FrameReader(() -> budget.openFor(closer));
+    session = new Session(channel, this::advance);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    frames.add((ByteBuf) bytes);
+    advance();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    advance();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent && (unanswered.isEmpty() || !channel.isWritable())) {
+      var _ = context.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    Refusals.hangUp(context, error);
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    frames.close();
+    for (Exchange exchange : unanswered) {
+      var _ = exchange.answer().whenComplete((_, _) -> exchange.memory().release());
+    }
+    unanswered.clear();
+  }
+
+  private void advance() {
+    // Writing can change the channel's writability, which calls back here.
+    if (advancing || !channel.isOpen()) {
+      return;
+    }
+    advancing = true;
+    try {
+      sendAnswers();
+      while (takesRequests()
+          && frames.next(apis.sasl().callerOf(session) != null)
+              instanceof FrameReader.Frame frame) {
+        start(frame);
+      }
+      boolean reading = takesRequests();
+      frames.reading(reading);
+      channel.config().setAutoRead(reading);
+    } catch (RuntimeException e) {
+      LOG.info(
+          "Closing the Kafka connection from {}: {}",
+          session.clientHost(),
+          Refusals.of(e).getMessage());
+      var _ = channel.flush().close();
+    } finally {
+      advancing = false;
+    }
+  }
+
+  private boolean takesRequests() {
+    boolean hasRoom =
+        unanswered.size() < MAX_UNANSWERED
+            && unansweredBytes < MAX_UNANSWERED_BYTES
+            && budget.hasRoomToWait();
+    return channel.isWritable() && !session.isPaused() && (hasRoom || unanswered.isEmpty());
+  }
+
+  private void start(FrameReader.Frame frame) {
+    Exchange exchange;
+    try {
+      exchange = dispatch(frame);
+    } catch (RuntimeException e) {
+      frame.memory().release();
+      throw e;
+    }
+    unanswered.add(exchange);
+    unansweredBytes += exchange.bytes();
+    var _ = exchange.answer().whenCompleteAsync((_, _) -> advance(), channel.eventLoop());
+  }
+
+  private Exchange dispatch(FrameReader.Frame frame) {
+    int bytes = frame.bytes().remaining();
+    frame.memory().force(REQUEST_OVERHEAD_BYTES);
+    Apis.Request request = apis.parse(frame.bytes());
+    RequestHeader header = request.header();
+    Caller caller = apis.sasl().admit(session, header.apiKey());
+    if (!caller.equals(Caller.NOBODY)) {
+      Connections.used(channel);
+    }
+    Call call = new Call(header.apiVersion(), header.clientId(), caller, session, frame.memory());
+    boolean wantsAnswer =
+        !(request.body() instanceof ProduceRequestData produce && produce.acks() == 0);
+    return new Exchange(
+        header, bytes, frame.memory(), wantsAnswer, request.api().handle(request.body(), call));
+  }
+
+  private void sendAnswers() {
+    while (unanswered.peek() instanceof Exchange exchange && exchange.answer().isDone()) {
+      unanswered.remove();
+      unansweredBytes -= exchange.bytes();
+      exchange.memory().release();
+      ApiMessage answer = exchange.answer().join();
+      if (exchange.wantsAnswer()) {
+        send(encode(exchange.header(), answer));
+      }
+    }
+    channel.flush();
+  }
+
+  private void send(ByteBuf frame) {
+    int bytes = frame.readableBytes();
+    BodyBudget.Claim unsent = budget.openFor(Refusals.closer(channel));
+    unsent.force(bytes);
+    var _ = channel.write(frame).addListener(_ -> unsent.release());
+  }
+
+  private ByteBuf encode(RequestHeader request, ApiMessage answer) {
+    ResponseHeader header = request.toResponseHeader();
+    ObjectSerializationCache cache = new ObjectSerializationCache();
+    int length =
+        header.data().size(cache, header.headerVersion())
+            + answer.size(cache, request.apiVersion());
+    ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + length).writeInt(length);
+    try {
+      ByteBufferAccessor out = new ByteBufferAccessor(frame.nioBuffer(Integer.BYTES, length));
+      header.data().write(out, cache, header.headerVersion());
+      answer.write(out, cache, request.apiVersion());
+      return frame.writerIndex(Integer.BYTES + length);
+    } catch (RuntimeException e) {
+      frame.release();
+      throw e;
+    }
+  }
+}
