@@ -240,6 +240,61 @@ paths:
                         committed: { type: integer, format: int64 }
         default: { $ref: "#/components/responses/Error" }
 
+  /api/tables/{table}/buckets/{bucket}/rows:
+    parameters:
+      - $ref: "#/components/parameters/Table"
+      - { name: bucket, in: path, required: true, schema: { type: integer, minimum: 0 } }
+    get:
+      operationId: rows
+      summary: A bucket's rows from an offset on, in order
+      description: Needs the scope `read`. See follow.md.
+      parameters:
+        - { name: offset, in: query, required: true, description: "A number, `earliest` or `latest`", schema: { type: string } }
+        - { name: wait_ms, in: query, description: How long to wait for the first row, schema: { type: integer, default: 0, minimum: 0, maximum: 30000 } }
+        - { name: max_bytes, in: query, description: Of rows as they are stored. One row is given however large it is., schema: { type: integer, default: 1048576, minimum: 1, maximum: 8388608 } }
+        - { name: table_uuid, in: query, description: Answer `not_found` if another table has the name, schema: { type: string, format: uuid } }
+      responses:
+        "200":
+          description: The rows, if any, with the table's current columns, `_bucket` and `_offset`
+          headers:
+            Firth-Next-Offset: { description: The offset to ask for next, schema: { type: integer, format: int64 } }
+            Firth-End-Offset: { description: The bucket has come at least this far, schema: { type: integer, format: int64 } }
+            Firth-Table-Uuid: { schema: { type: string, format: uuid } }
+            Firth-Buckets: { description: How many buckets the table has, schema: { type: integer } }
+            Firth-Schema-Id: { schema: { type: integer } }
+          content:
+            application/x-ndjson: {}
+            application/vnd.apache.arrow.stream: {}
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/tables/{table}/offsets:
+    parameters: [$ref: "#/components/parameters/Table"]
+    get:
+      operationId: offsets
+      summary: Where to start following each bucket
+      description: Needs the scope `read`. From a time, some earlier rows may come first.
+      parameters:
+        - { name: at, in: query, description: "`earliest`, `latest` or an ISO 8601 time with a zone", schema: { type: string, default: latest } }
+      responses:
+        "200":
+          description: The offsets
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  uuid: { type: string, format: uuid }
+                  buckets:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        bucket: { type: integer }
+                        offset: { type: integer, format: int64 }
+                        start: { type: integer, format: int64, description: "Where the bucket began: 0, unless a doubling made it" }
+                        parent: { type: [integer, "null"], description: The bucket that had its keys below `start` }
+        default: { $ref: "#/components/responses/Error" }
+
   /api/imports:
     get:
       operationId: listImports

@@ -148,7 +148,7 @@ def test_alerts_and_the_openapi_file_name_what_a_node_serves(
     paths = re.split(r"\n  (/\S+):", (ROOT / "docs/openapi.yaml").read_text())
     for path, description in zip(paths[1::2], paths[2::2], strict=True):
         if path not in {"/api/drain", "/metrics"}:
-            url = path.format(table=table, id="absent", part=0, name="w", kind="key")
+            url = path.format(table=table, id="absent", part=0, bucket=0, name="w", kind="key")
             for method in re.findall(r"\n    (get|put|post):", description):
                 assert "Nothing serves" not in str(cluster.request(method.upper(), url)), url
 

@@ -99,6 +99,7 @@ public final class Cluster implements Writes, Owners {
   private final RejoinBackoff comeback;
   private final OwnAddress address;
   private final ClusterIdentity identity;
+  private final BucketReader reader;
   private Incarnation current;
   private boolean opened;
   private @Nullable CompletableFuture<Void> drained;
@@ -119,6 +120,14 @@ public final class Cluster implements Writes, Owners {
     this.address = new OwnAddress(world.loop(), world.peers(), settings.url());
     this.identity = new ClusterIdentity(world.storage());
     this.current = incarnate();
+    this.reader =
+        new LogReader(
+            world.loop(),
+            known,
+            tables.committedRows(),
+            () -> serving().ownerFinder,
+            counters,
+            settings.bufferBytes());
     world
         .storage()
         .witnessedBy(() -> lastHeartbeat.requireOnStore(current.context.self(), current.beats()));
@@ -150,7 +159,7 @@ public final class Cluster implements Writes, Owners {
   }
 
   public BucketReader reader() {
-    return new LogReader(world.loop(), known, tables.committedRows());
+    return reader;
   }
 
   public ClusterIdentity identity() {

@@ -106,6 +106,13 @@ public final class KnownTables {
         : streams.find(ref).thenApply(head -> learn(head.orElseThrow(() -> gone(ref))));
   }
 
+  /** The table's whole description, from its head if the schemas are not in memory. */
+  public CompletableFuture<StreamTable> withSchemas(KnownTable table) {
+    return table.hasSchemas()
+        ? completedFuture(table.current())
+        : refreshes.read(table.ref()).thenApply(head -> head.orElseThrow(() -> gone(table.ref())));
+  }
+
   public static FirthException gone(TableRef ref) {
     return new FirthException(ErrorCode.STALE_TABLE, "The table " + ref + " has been dropped");
   }

@@ -67,20 +67,17 @@ public final class JsonRowWriter {
     }
   }
 
-  /** Writes a line for each row, with {@code _bucket} and {@code _offset}. */
-  public void writeLines(LoggedRows run) {
-    ByteBuffer rows = RowBytes.littleEndian(run.bytes());
-    int at = rows.position();
+  /** As {@link #writeRow}, with {@code _bucket}, {@code _offset} and a line feed. */
+  int writeLine(ByteBuffer rows, int at, int bucket, long offset) {
     try {
-      for (int i = 0; i < run.rowCount(); i++) {
-        json.writeStartObject();
-        at = writeFields(row, omitted, rows, at);
-        json.writeNumberField(StreamLayout.BUCKET_COLUMN, run.bucket());
-        json.writeNumberField(StreamLayout.OFFSET_COLUMN, run.offset() + i);
-        json.writeEndObject();
-        json.writeRaw('\n');
-      }
+      json.writeStartObject();
+      int end = writeFields(row, omitted, rows, at);
+      json.writeNumberField(StreamLayout.BUCKET_COLUMN, bucket);
+      json.writeNumberField(StreamLayout.OFFSET_COLUMN, offset);
+      json.writeEndObject();
+      json.writeRaw('\n');
       json.flush();
+      return end;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -14,8 +14,12 @@ public record LoggedRows(
     this(bucket, offset, rowCount, schemaId, Basis.NO_SPEC, bytes);
   }
 
+  public long endOffset() {
+    return offset + rowCount;
+  }
+
   /** Rounded up. The share must have a row. */
-  int meanRowBytes() {
+  public int meanRowBytes() {
     return Math.ceilDiv(bytes.remaining(), rowCount);
   }
 }

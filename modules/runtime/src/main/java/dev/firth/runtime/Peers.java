@@ -31,6 +31,12 @@ public interface Peers {
     return call(url, operation, ByteBufUtil.getBytes(request), timeoutMs);
   }
 
+  /** As {@link #call}, on a connection apart, so that no write waits behind a reader's rows. */
+  default CompletableFuture<byte[]> callForRows(
+      String url, String operation, byte[] request, long timeoutMs) {
+    return call(url, operation, request, timeoutMs);
+  }
+
   /** Registers the handler of an operation, replacing any other. It runs on the loop. */
   void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler);
 

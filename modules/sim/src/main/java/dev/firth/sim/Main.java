@@ -43,6 +43,9 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--producers", description = "Run the seeds that also have Kafka's producers.")
   boolean producers;
 
+  @Option(names = "--followers", description = "Have followers read every table by offset.")
+  boolean followers;
+
   @Option(
       names = "--scenario",
       split = ",",
@@ -70,9 +73,11 @@ public final class Main implements Callable<Integer> {
       return 0;
     } else if (trace) {
       System.out.println(
-          producers
-              ? Simulation.runWithProducers(seed, System.out)
-              : Simulation.run(seed, System.out));
+          followers
+              ? Simulation.runWithFollowers(seed, System.out)
+              : producers
+                  ? Simulation.runWithProducers(seed, System.out)
+                  : Simulation.run(seed, System.out));
       return 0;
     }
     Duration limit = Duration.ofDays(365);
@@ -80,9 +85,15 @@ public final class Main implements Callable<Integer> {
         costs
             ? Seeds.run(
                 n -> CostedSeed.run(n, null, null), seed, count, threads, limit, maxFailures)
-            : producers
-                ? Seeds.run(Seeds::withProducers, seed, count, threads, limit, maxFailures)
-                : Seeds.run(seed, count, threads, limit, maxFailures);
+            : Seeds.run(
+                followers
+                    ? Seeds::withFollowers
+                    : producers ? Seeds::withProducers : Seeds::forSafety,
+                seed,
+                count,
+                threads,
+                limit,
+                maxFailures);
     seeds.print(System.out);
     return seeds.failures().isEmpty() ? 0 : 1;
   }

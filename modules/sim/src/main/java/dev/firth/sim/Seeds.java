@@ -91,12 +91,16 @@ public final class Seeds {
     out.println(passed + " seeds passed, " + failures.size() + " failed");
   }
 
+  public static Passed withFollowers(long seed) {
+    return summary(Simulation.runWithFollowers(seed, null));
+  }
+
   /** The family of seeds that also have Kafka's producers. */
   public static Passed withProducers(long seed) {
     return summary(Simulation.runWithProducers(seed, null));
   }
 
-  private static Passed forSafety(long seed) {
+  static Passed forSafety(long seed) {
     return summary(Simulation.run(seed, null));
   }
 

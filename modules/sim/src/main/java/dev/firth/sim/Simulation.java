@@ -4,6 +4,7 @@ import dev.firth.sim.faults.Faults;
 import dev.firth.sim.faults.Nemesis;
 import dev.firth.sim.faults.Nemesis.Trouble;
 import dev.firth.sim.load.Admin;
+import dev.firth.sim.load.Follower;
 import dev.firth.sim.load.Planner;
 import dev.firth.sim.load.Producer;
 import dev.firth.sim.load.Reader;
@@ -13,8 +14,10 @@ import dev.firth.sim.world.World;
 import dev.firth.wire.TableName;
 import java.io.PrintStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +68,11 @@ public final class Simulation {
   private final List<TableName> tables = new ArrayList<>();
   private final List<Robot> robots = new ArrayList<>();
   private final List<Reader> readers = new ArrayList<>();
+  private final List<Follower> followers = new ArrayList<>();
+
+  /** The names of the tables that keep only their current version. */
+  private final Set<TableName> forgetful = new HashSet<>();
+
   private final List<Planner> planners = new ArrayList<>();
   private final List<Producer> producers = new ArrayList<>();
 
@@ -99,6 +107,11 @@ public final class Simulation {
     return run(seed, trace, Simulation::startProducers);
   }
 
+  /** As {@link #run}, with followers that read every table by offset. */
+  public static Result runWithFollowers(long seed, @Nullable PrintStream trace) {
+    return run(seed, trace, Simulation::startFollowers);
+  }
+
   private static Result run(long seed, @Nullable PrintStream trace, Consumer<Simulation> moreLoad) {
     Simulation run = new Simulation(seed, trace);
     run.boot();
@@ -123,7 +136,8 @@ public final class Simulation {
     }
     for (int i = world.oneOf(1, 1, 2, 3); i > 0; i--) {
       tables.add(Admin.name("t" + i));
-      admin.create(tables.getLast(), buckets(), world.chance(0.15), world.chance(0.6));
+      TableName table = tables.getLast();
+      admin.create(table, buckets(), world.chance(0.15), world.chance(0.6) && forgetful.add(table));
     }
     if (weather != Weather.STORM || world.chance(0.8)) {
       boolean up =
@@ -154,8 +168,7 @@ public final class Simulation {
       world.after(world.between(0, 15_000), () -> admin.changeSchema(world.pick(tables)));
     }
     for (int i = world.oneOf(0, 0, 0, 1, 2); i > 0; i--) {
-      world.after(
-          world.between(0, 15_000), () -> admin.dropAndCreate(world.pick(tables), buckets()));
+      world.after(world.between(0, 15_000), () -> dropAndCreate(world.pick(tables)));
     }
     for (int i = doubles ? world.oneOf(1, 2, 3) : 0; i > 0; i--) {
       world.after(world.between(0, 20_000), () -> admin.doubleBuckets(world.pick(tables)));
@@ -170,6 +183,22 @@ public final class Simulation {
       }
       for (int i = world.oneOf(1, 2, 3); i > 0; i--) {
         producers.add(new Producer(rig.clients(), table, world.oneOf(150, 500, 2_500)));
+      }
+    }
+  }
+
+  private void dropAndCreate(TableName table) {
+    forgetful.add(table);
+    admin.dropAndCreate(table, buckets());
+  }
+
+  private void startFollowers() {
+    for (TableName table : tables) {
+      for (int i = world.oneOf(1, 2); i > 0; i--) {
+        world.after(
+            world.between(0, 12_000),
+            () ->
+                followers.add(new Follower(rig.clients(), table, () -> forgetful.contains(table))));
       }
     }
   }
@@ -223,7 +252,10 @@ public final class Simulation {
     boolean done =
         world.runUntil(() -> admin.idle() && planners.stream().allMatch(Planner::over), 120_000);
     world.require(done, "progress", () -> "an import or a change to a table never ended");
+    followers.forEach(Follower::hurry);
     rig.healAndSettle(RECOVERY_MS);
+    boolean read = world.runUntil(() -> followers.stream().allMatch(Follower::caughtUp), 60_000);
+    world.require(read, "progress", () -> "a follower never caught up");
     return new Result(
         weather,
         world.fingerprint(),

@@ -1,6 +1,7 @@
 package dev.firth.tables;
 
 import dev.firth.rows.LoggedRows;
+import dev.firth.rows.RowRuns;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
@@ -21,7 +22,7 @@ import java.util.List;
 public record BucketPage(StreamTable table, List<LoggedRows> rows, long next, long end) {
 
   public long bytes() {
-    return rows.stream().mapToLong(run -> run.bytes().remaining()).sum();
+    return RowRuns.bytes(rows);
   }
 
   public static FirthException notKept(TableRef table, int bucket, long offset, long earliest) {

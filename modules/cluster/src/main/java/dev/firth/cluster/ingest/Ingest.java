@@ -138,7 +138,12 @@ public final class Ingest {
 
   /** Whether this node owns the bucket, though it may be handing it on. */
   public boolean holds(TableRef ref, int number) {
-    return tables.get(ref) instanceof OwnedTable table && table.bucket(number) != null;
+    return held(ref, number) != null;
+  }
+
+  /** The bucket, if this node {@link #holds} it. */
+  public @Nullable OwnedBucket held(TableRef ref, int number) {
+    return tables.get(ref) instanceof OwnedTable table ? table.bucket(number) : null;
   }
 
   /** Whether this incarnation has ever taken writes for the bucket in this epoch or a later one. */

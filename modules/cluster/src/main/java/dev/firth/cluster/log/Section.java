@@ -118,6 +118,15 @@ public final class Section {
         entry.bucket(), entry.offset(), entry.rowCount(), entry.schemaId(), entry.specId(), bytes);
   }
 
+  /** A closed section's twin, whose {@link #rows} stay valid until it too is released. */
+  public Section retained() {
+    Section twin = new Section(table, ref.id(), note);
+    twin.ref = ref;
+    twin.entries = entries;
+    chunks.forEach(chunk -> twin.chunks.add(chunk.retain()));
+    return twin;
+  }
+
   public void release() {
     chunks.forEach(ByteBuf::release);
     chunks.clear();

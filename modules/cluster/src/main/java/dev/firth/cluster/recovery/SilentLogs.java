@@ -86,6 +86,14 @@ public final class SilentLogs {
                     (described, log) -> flush(described, peek, log, buckets, from)));
   }
 
+  /** A table's parts in a log, as far as they are known to count, with their true offsets. */
+  public CompletableFuture<List<Part>> countedParts(TableRef table, String writer) {
+    return peeks
+        .read(writer)
+        .thenCompose(peek -> counted(table, peek))
+        .thenApply(Outcomes.SoFar::parts);
+  }
+
   private CompletableFuture<BucketLogs.Flushed> flush(
       StreamTable table, Peek peek, Outcomes.SoFar log, List<Integer> buckets, List<Long> from) {
     List<List<Part>> pieces = byTick(table.ref(), LogFlushWriter.partsFrom(log.parts(), from));

@@ -73,6 +73,7 @@ public final class Routes {
     this.reports = reports;
     router.onRefusedWrite(intake.stats()::refused);
     addTables(intake);
+    addFollowers(new FollowApi(loop, node, notice, intake.budget()));
     mount("/iceberg/**", Scope.ADMIN, CATALOG_COPIES, path -> path, node::catalog);
     mount(
         "/api/imports/**", Scope.IMPORT, 1, path -> path.stream().limit(1).toList(), node::imports);
@@ -113,6 +114,18 @@ public final class Routes {
           return bodies
               .measure(request.body(), 1, QUESTION_BYTES)
               .thenCompose(_ -> tables.written(request, caller));
+        });
+  }
+
+  private void addFollowers(FollowApi follow) {
+    router.add("GET", "/api/tables/*/buckets/*/rows", follow::rows);
+    json(
+        "GET",
+        "/api/tables/*/offsets",
+        (request, caller) -> {
+          TableName name = FollowApi.readable(request, caller);
+          return reads.run(
+              Reads.Kind.OTHER, request.path(), request, () -> follow.offsets(request, name));
         });
   }
 

@@ -1,0 +1,49 @@
+package dev.firth.cluster.follow;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTables;
+import dev.firth.cluster.directory.Directory;
+import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.recovery.SilentLogs;
+import dev.firth.wire.TableRef;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/** Leads one incarnation's reads to buckets' owners, and other nodes' reads to its own buckets. */
+public final class OwnerFinder {
+  private final Context context;
+  private final Ingest ingest;
+  private final Directory directory;
+  private final Owner local;
+
+  /** {@code replayStart} is the one that the node's record is known to have. */
+  public OwnerFinder(
+      Context context,
+      KnownTables tables,
+      Ingest ingest,
+      Directory directory,
+      SilentLogs sealedLogs,
+      LongSupplier replayStart) {
+    this.context = context;
+    this.ingest = ingest;
+    this.directory = directory;
+    this.local = new OwnedLogs(context, tables, ingest, directory, sealedLogs, replayStart);
+    // A node may have been given a bucket without hearing of it, and adopts it by looking.
+    RemoteOwner.serve(context, (table, bucket) -> find(table, bucket).thenApply(_ -> local));
+  }
+
+  /** The owner by the bucket's record. A bucket that has none is given one. */
+  CompletableFuture<Owner> find(TableRef table, int bucket) {
+    if (ingest.holds(table, bucket) || context.life().over()) {
+      return completedFuture(local);
+    }
+    return directory
+        .locate(table, bucket)
+        .thenApply(read -> requireNonNull(read.record().owner()))
+        .thenApply(
+            owner -> context.isSelf(owner) ? local : new RemoteOwner(context.peers(), owner.url()));
+  }
+}

@@ -1,0 +1,117 @@
+package dev.firth.cluster.follow;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.Context;
+import dev.firth.rows.LoggedRows;
+import dev.firth.rows.RowRuns;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
+import dev.firth.runtime.Peers;
+import dev.firth.runtime.Timing;
+import dev.firth.wire.TableRef;
+import dev.firth.wire.Timeouts;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** Both ends of the calls to an owner on another node. */
+record RemoteOwner(Peers peers, String url) implements Owner {
+  private static final String AWAIT = "follow.await";
+  private static final String FETCH = "follow.fetch";
+  private static final String LATEST = "follow.latest";
+
+  /** A run's offset, row count, schema ID and length. */
+  private static final int RUN_HEADER_BYTES = Long.BYTES + 3 * Integer.BYTES;
+
+  /** To copy less than this costs the loop less than to hand the work over. */
+  private static final int SMALL_BYTES = 32 << 10;
+
+  private record Call(TableRef table, int bucket, long offset, int maxBytes, long waitMs) {}
+
+  /** Answers other nodes, with the owner that the function gives for a bucket. */
+  static void serve(
+      Context context, BiFunction<TableRef, Integer, CompletableFuture<Owner>> local) {
+    for (String operation : List.of(AWAIT, FETCH, LATEST)) {
+      context
+          .peers()
+          .serve(
+              operation,
+              body -> {
+                Call call = Json.read(body, Call.class);
+                return local
+                    .apply(call.table, call.bucket)
+                    .thenCompose(owner -> answer(context.loop(), owner, operation, call));
+              });
+    }
+  }
+
+  private static CompletableFuture<byte[]> answer(
+      Loop loop, Owner owner, String operation, Call call) {
+    return switch (operation) {
+      case AWAIT ->
+          owner.await(call.table, call.bucket, call.offset, call.waitMs).thenApply(Json::write);
+      case FETCH ->
+          owner
+              .fetch(call.table, call.bucket, call.offset, call.maxBytes)
+              .thenCompose(
+                  runs ->
+                      RowRuns.bytes(runs) < SMALL_BYTES
+                          ? completedFuture(encode(runs))
+                          : loop.serve(() -> encode(runs)));
+      default -> owner.latest(call.table, call.bucket).thenApply(Json::write);
+    };
+  }
+
+  @Override
+  public CompletableFuture<Availability> await(
+      TableRef table, int bucket, long offset, long waitMs) {
+    return call(AWAIT, new Call(table, bucket, offset, 0, waitMs), WAIT_MS)
+        .thenApply(body -> Json.read(body, Availability.class));
+  }
+
+  @Override
+  public CompletableFuture<List<LoggedRows>> fetch(
+      TableRef table, int bucket, long offset, int maxBytes) {
+    return call(FETCH, new Call(table, bucket, offset, maxBytes, 0), Timeouts.SILENT_MS)
+        .thenApply(body -> decode(bucket, body));
+  }
+
+  @Override
+  public CompletableFuture<Long> latest(TableRef table, int bucket) {
+    return call(LATEST, new Call(table, bucket, 0, 0, 0), Timeouts.SILENT_MS)
+        .thenApply(body -> Json.read(body, Long.class));
+  }
+
+  private CompletableFuture<byte[]> call(String operation, Call call, long workMs) {
+    return peers.callForRows(url, operation, Json.write(call), workMs + Timing.CALL_MS);
+  }
+
+  private static byte[] encode(List<LoggedRows> runs) {
+    ByteBuffer out =
+        ByteBuffer.allocate(Math.toIntExact(RowRuns.bytes(runs)) + runs.size() * RUN_HEADER_BYTES);
+    for (LoggedRows run : runs) {
+      out.putLong(run.offset()).putInt(run.rowCount()).putInt(run.schemaId());
+      out.putInt(run.bytes().remaining()).put(run.bytes().duplicate());
+    }
+    return out.array();
+  }
+
+  private static List<LoggedRows> decode(int bucket, byte[] body) {
+    ByteBuffer in = ByteBuffer.wrap(body);
+    List<LoggedRows> runs = new ArrayList<>();
+    while (in.hasRemaining()) {
+      long offset = in.getLong();
+      int rowCount = in.getInt();
+      int schemaId = in.getInt();
+      int length = in.getInt();
+      ByteBuffer rows = in.slice(in.position(), length).order(ByteOrder.LITTLE_ENDIAN);
+      in.position(in.position() + length);
+      runs.add(new LoggedRows(bucket, offset, rowCount, schemaId, rows));
+    }
+    return runs;
+  }
+}
