@@ -54,10 +54,14 @@ public final class ParquetMerger {
   }
 
   static Field rowOf(StreamLayout layout, StoredFile file) {
+    return Field.row(schemaOf(layout, file).columns(), layout.spec());
+  }
+
+  /** The latest of the table's schemas that a file fits exactly. */
+  public static Schema schemaOf(StreamLayout layout, StoredFile file) {
     return layout.schemas().values().stream()
         .sorted(Comparator.comparingInt(Schema::schemaId).reversed())
-        .map(schema -> Field.row(schema.columns(), layout.spec()))
-        .filter(file::holds)
+        .filter(schema -> file.holds(Field.row(schema.columns(), layout.spec())))
         .findFirst()
         .orElseThrow(() -> new IllegalArgumentException("The table never had this file's schema"));
   }

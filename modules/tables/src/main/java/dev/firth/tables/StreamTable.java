@@ -1,6 +1,8 @@
 package dev.firth.tables;
 
 import dev.firth.rows.StreamLayout;
+import dev.firth.tables.head.Progress;
+import dev.firth.tables.rules.StreamRules;
 import dev.firth.wire.TableRef;
 import java.util.List;
 
@@ -30,6 +32,20 @@ public record StreamTable(
 
   public StreamTable(TableRef ref, StreamLayout layout, String dataPrefix, List<Long> committed) {
     this(ref, layout, dataPrefix, committed, layout.buckets(), false, false, 1, List.of());
+  }
+
+  public static StreamTable of(Definition table, Progress progress) {
+    return new StreamTable(
+        table.ref(),
+        // The property runs ahead during a doubling, and no write may be split by it yet.
+        StreamRules.layout(table).withBuckets(progress.buckets()),
+        table.dataPrefix(),
+        progress.offsets(),
+        progress.buckets() >> progress.doublings(),
+        progress.doubling(),
+        Boolean.parseBoolean(table.properties().get(ImportTables.INFERRED_PROPERTY)),
+        StreamRules.minOwners(table.properties()),
+        progress.starts());
   }
 
   /** A head from before a doubling holds nothing of the buckets that it lacks. */

@@ -19,6 +19,7 @@ import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.history.TableErasures;
 import dev.firth.tables.history.Thinner;
+import dev.firth.tables.replay.Replay;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ public final class Tables {
   private final Thinner thinner;
   private final TableErasures erasures;
   private final Collector collector;
+  private final Replay replay;
   private Loop.Timer forgetting = () -> {};
 
   /**
@@ -47,7 +49,7 @@ public final class Tables {
    *
    * @param readerConfig what an Iceberg client needs to reach the store, sent as the catalog's
    *     defaults
-   * @param memoryBytes for what is cached of tables
+   * @param memoryBytes for what is cached of tables. Followers that read files get as much again.
    * @param graceMs how long a file outlives the last version that reaches it
    */
   public Tables(
@@ -80,6 +82,7 @@ public final class Tables {
     files = new Rewrites(context, commits);
     streams = new Streams(context, commits, pauses, new RowSearch(loop, storage, files));
     imports = new ImportHeads(context, commits);
+    replay = new Replay(loop, storage, heads, memoryBytes, graceMs);
     damageNews = new DamageNews(context, peers);
     collector = new Collector(context, commits, thinner, mender, graceMs);
   }
@@ -89,7 +92,7 @@ public final class Tables {
   }
 
   public CommittedRows committedRows() {
-    return new NoCommittedRows(streams);
+    return replay;
   }
 
   public ImportTables imports() {

@@ -38,6 +38,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 
 /** A node's tables and upkeep on a simulated clock, with the test standing in for its streams. */
@@ -98,6 +99,9 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   }
 
   void commit(Flush flush) {
+    List<Long> committed = table().committed();
+    // A doubling makes buckets that do not begin at 0.
+    IntStream.range(0, committed.size()).forEach(b -> ends.putIfAbsent(b, committed.get(b)));
     flush.ranges().forEach(range -> ends.put(range.bucket(), range.to()));
     loop.await(tables.streams().commit(table().ref(), List.of(flush)));
   }

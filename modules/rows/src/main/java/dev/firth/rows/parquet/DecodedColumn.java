@@ -74,7 +74,11 @@ final class DecodedColumn {
   }
 
   void requireAllMoved() {
-    if (movedLevels != defs.size() || movedBytes != values.size()) {
+    requireEnd(movedLevels, movedBytes);
+  }
+
+  void requireEnd(int level, int at) {
+    if (level != defs.size() || at != values.size()) {
       throw new IllegalArgumentException("Column " + leaf.path() + " does not fit the rows");
     }
   }
@@ -110,22 +114,34 @@ final class DecodedColumn {
     return at + (leaf.width() > 0 ? leaf.width() : Integer.BYTES + values.getInt(at));
   }
 
-  private void skipRows(int rows) {
-    int end = movedLevels + rows;
-    if (leaf.maxRep() > 0) {
-      end = movedLevels;
-      for (int row = 0; row < rows; row++) {
-        do {
-          end++;
-        } while (end < reps.size() && reps.array()[end] != 0);
-      }
+  /** The level after so many rows, of which the first starts at the given one. */
+  int endOfRows(int level, int rows) {
+    if (leaf.maxRep() == 0) {
+      return level + rows;
     }
-    int present = Levels.countHighest(defs, movedLevels, end, leaf.maxDef());
-    movedLevels = end;
-    movedBytes += present * leaf.width();
+    int end = level;
+    for (int row = 0; row < rows; row++) {
+      do {
+        end++;
+      } while (end < reps.size() && reps.array()[end] != 0);
+    }
+    return end;
+  }
+
+  /** The end of the values of some levels, of which the first starts at the given index. */
+  int endOfValues(int at, int fromLevel, int toLevel) {
+    int present = Levels.countHighest(defs, fromLevel, toLevel, leaf.maxDef());
+    int end = at + present * leaf.width();
     for (int i = 0; i < present && leaf.width() == 0; i++) {
-      movedBytes = endOfValue(movedBytes);
+      end = endOfValue(end);
     }
+    return end;
+  }
+
+  private void skipRows(int rows) {
+    int end = endOfRows(movedLevels, rows);
+    movedBytes = endOfValues(movedBytes, movedLevels, end);
+    movedLevels = end;
   }
 
   private void readChunk(StoredChunk chunk, byte[] file, long position, Workspace workspace) {
@@ -197,7 +213,7 @@ final class DecodedColumn {
     }
   }
 
-  private int within(long size, int most) {
+  int within(long size, int most) {
     if (size < 0 || size > most) {
       throw new IllegalArgumentException("Column " + leaf.path() + " claims a size of " + size);
     }

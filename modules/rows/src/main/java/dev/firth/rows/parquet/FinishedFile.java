@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.Set;
 import org.apache.iceberg.Metrics;
+import org.jspecify.annotations.Nullable;
 
 /** A Parquet file whose pages are ready, though its long values still lie where they came from. */
 public final class FinishedFile {
@@ -15,9 +16,11 @@ public final class FinishedFile {
   private final Field row;
   private final List<RowGroup> groups;
   private final Parts bytes;
+  private final @Nullable BucketIndex buckets;
 
   /** The bytes are the opening magic and the groups. */
-  FinishedFile(Field row, List<RowGroup> groups, Parts bytes) {
+  FinishedFile(Field row, List<RowGroup> groups, Parts bytes, @Nullable BucketIndex buckets) {
+    this.buckets = buckets;
     this.bytes = bytes;
     this.row = row;
     this.groups = groups;
@@ -32,7 +35,7 @@ public final class FinishedFile {
   public ByteBuf copy(ByteBufAllocator allocator) {
     Parts file = new Parts();
     file.add(bytes);
-    file.add(Parts.of(Footer.write(row, groups, false)));
+    file.add(Parts.of(Footer.write(row, groups, false, buckets)));
     return file.toByteBuf(allocator);
   }
 }

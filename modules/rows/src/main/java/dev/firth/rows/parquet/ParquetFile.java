@@ -43,6 +43,7 @@ public final class ParquetFile implements AutoCloseable {
   private @Nullable Shredder current;
   private final List<RowGroup> groups = new ArrayList<>();
   private final Parts bytes = Parts.of(Footer.magic());
+  private final BucketIndex buckets = new BucketIndex();
   private int rows;
   private int groupFirstRow;
   private boolean sorted;
@@ -97,6 +98,9 @@ public final class ParquetFile implements AutoCloseable {
       int rowBytes,
       @Nullable Place place) {
     Shredder shredder = shredderOf(source);
+    if (place != null) {
+      buckets.add(place.bucket, place.offset, count, groups.size());
+    }
     int firstRow = rows;
     int at = start;
     while (rows < firstRow + count) {
@@ -150,7 +154,8 @@ public final class ParquetFile implements AutoCloseable {
   /** The file must have a row. */
   public FinishedFile finish() {
     endGroup();
-    return new FinishedFile(row, groups, bytes);
+    boolean indexed = groups.size() > 1 && !buckets.entries().isEmpty();
+    return new FinishedFile(row, groups, bytes, indexed ? buckets : null);
   }
 
   @Override

@@ -7,11 +7,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +39,15 @@ public final class StoredFile {
   }
 
   /** Some of the file's bytes, which hold whole row groups. */
-  public record Range(long position, int length) {}
+  public record Range(long position, int length) {
+    long end() {
+      return position + length;
+    }
+  }
 
   final List<StoredGroup> groups = new ArrayList<>();
   final byte @Nullable [] bytes;
+  final @Nullable String buckets;
 
   private final List<SchemaElement> schema;
   private final long plainBytes;
@@ -69,8 +75,9 @@ public final class StoredFile {
       }
       groups.add(new StoredGroup(Math.toIntExact(group.getNum_rows()), chunks));
     }
-    this.plainBytes = number(footer, Footer.PLAIN_BYTES).orElse(0);
-    this.groupBytes = number(footer, Footer.GROUP_BYTES).orElse(plainBytes);
+    this.buckets = text(footer, Footer.BUCKETS).orElse(null);
+    this.plainBytes = text(footer, Footer.PLAIN_BYTES).map(Long::valueOf).orElse(0L);
+    this.groupBytes = text(footer, Footer.GROUP_BYTES).map(Long::valueOf).orElse(plainBytes);
   }
 
   /** How many of a file's last bytes hold its footer, given at least its last eight. */
@@ -82,7 +89,7 @@ public final class StoredFile {
 
   /** Whether this is a file of such rows. */
   public boolean holds(Field row) {
-    return schema.equals(footer(Footer.write(row, List.of(), false)).getSchema());
+    return schema.equals(footer(Footer.write(row, List.of(), false, null)).getSchema());
   }
 
   public boolean hasSchemaOf(StoredFile other) {
@@ -132,10 +139,10 @@ public final class StoredFile {
         chunk.getCodec() == CompressionCodec.ZSTD);
   }
 
-  private static OptionalLong number(FileMetaData footer, String key) {
+  private static Optional<String> text(FileMetaData footer, String key) {
     return footer.getKey_value_metadata().stream()
         .filter(entry -> Objects.equals(entry.getKey(), key))
-        .mapToLong(entry -> Long.parseLong(entry.getValue()))
+        .map(KeyValue::getValue)
         .findFirst();
   }
 

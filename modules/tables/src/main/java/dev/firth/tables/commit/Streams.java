@@ -8,7 +8,6 @@ import dev.firth.tables.BucketLogs;
 import dev.firth.tables.CompactionPauses;
 import dev.firth.tables.Definition;
 import dev.firth.tables.Flush;
-import dev.firth.tables.ImportTables;
 import dev.firth.tables.Membership;
 import dev.firth.tables.RowSearch;
 import dev.firth.tables.StreamTable;
@@ -21,7 +20,6 @@ import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.Lane;
 import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.StoredHead;
-import dev.firth.tables.rules.StreamRules;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
@@ -240,21 +238,6 @@ public final class Streams implements StreamTables {
   private CompletableFuture<StreamTable> view(TableName name, Head.Table table, Lane lane) {
     Progress progress = table.progress();
     handedOut.merge(table.uuid(), table.definition(), Math::max);
-    return heads
-        .definition(name, table, lane)
-        .thenApply(
-            found ->
-                new StreamTable(
-                    found.ref(),
-                    // The property runs ahead during a doubling, and no write may be split by it
-                    // yet.
-                    StreamRules.layout(found).withBuckets(progress.buckets()),
-                    found.dataPrefix(),
-                    progress.offsets(),
-                    progress.buckets() >> progress.doublings(),
-                    progress.doubling(),
-                    Boolean.parseBoolean(found.properties().get(ImportTables.INFERRED_PROPERTY)),
-                    StreamRules.minOwners(found.properties()),
-                    progress.starts()));
+    return heads.definition(name, table, lane).thenApply(found -> StreamTable.of(found, progress));
   }
 }

@@ -37,6 +37,8 @@ public final class EntryFormat {
       new Schema(STATUS, NestedField.required(2, "data_file", StructType.of(DataFile.FILE_PATH)));
   private static final NestedField SNAPSHOT_ID =
       NestedField.optional(1, "snapshot_id", Types.LongType.get());
+  private static final NestedField SEQUENCE =
+      NestedField.optional(3, "sequence_number", Types.LongType.get());
   private static final Schema SIZES = briefs(DataFile.FILE_PATH, DataFile.FILE_SIZE);
   private static final Schema BOUNDS =
       briefs(
@@ -44,6 +46,19 @@ public final class EntryFormat {
           DataFile.FILE_SIZE,
           DataFile.UPPER_BOUNDS,
           DataFile.NULL_VALUE_COUNTS);
+
+  private static final Schema ADDITIONS =
+      new Schema(
+          STATUS,
+          SEQUENCE,
+          NestedField.required(
+              2,
+              "data_file",
+              StructType.of(
+                  DataFile.FILE_PATH,
+                  DataFile.FILE_SIZE,
+                  DataFile.LOWER_BOUNDS,
+                  DataFile.UPPER_BOUNDS)));
 
   private static final LoadingCache<StructType, RecordFormat> BY_PARTITION_TYPE =
       Caffeine.newBuilder().maximumSize(1000).executor(Runnable::run).build(EntryFormat::create);
@@ -82,6 +97,33 @@ public final class EntryFormat {
                   data.get(1, Long.class),
                   withBounds ? data.get(2, Map.class) : null,
                   withBounds ? data.get(3, Map.class) : null));
+        });
+  }
+
+  /** A file that a manifest adds. The maps are by column ID. */
+  public record Added(
+      String uri,
+      long bytes,
+      long sequence,
+      @Nullable Map<Integer, ByteBuffer> lowerBounds,
+      @Nullable Map<Integer, ByteBuffer> upperBounds) {}
+
+  @SuppressWarnings("unchecked") // The reader's schema fixes the types of the maps.
+  public static void readAdded(byte[] file, Manifest manifest, Consumer<Added> action) {
+    AvroFile.read(
+        file,
+        ADDITIONS,
+        r -> {
+          if (r.get(0, Integer.class) == ADDED) {
+            StructLike data = r.get(2, StructLike.class);
+            action.accept(
+                new Added(
+                    data.get(0, String.class),
+                    data.get(1, Long.class),
+                    requireNonNullElse(r.get(1, Long.class), manifest.sequence()),
+                    data.get(2, Map.class),
+                    data.get(3, Map.class)));
+          }
         });
   }
 
@@ -250,7 +292,7 @@ public final class EntryFormat {
         new Schema(
             STATUS,
             SNAPSHOT_ID,
-            NestedField.optional(3, "sequence_number", Types.LongType.get()),
+            SEQUENCE,
             NestedField.optional(4, "file_sequence_number", Types.LongType.get()),
             NestedField.required(2, "data_file", file)),
         "manifest_entry",

@@ -1,0 +1,213 @@
+package dev.firth.rows.parquet;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.rows.ParquetMerger;
+import dev.firth.rows.StreamLayout;
+import dev.firth.rows.format.Bytes;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.OffsetRows;
+import dev.firth.rows.parquet.StoredFile.Range;
+import dev.firth.rows.parquet.StoredFile.StoredGroup;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.iceberg.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the rows of chosen buckets back from a flushed file. The caller fetches the ranges that it
+ * names. A damaged file may cause any runtime exception. Safe for any thread.
+ */
+public final class FlushReader {
+  /** Row groups that are not needed are fetched anyway, if that is cheaper than a request. */
+  private static final int BRIDGED_BYTES = 128 << 10;
+
+  private static final int RANGE_BYTES = 4 << 20;
+
+  private final StoredFile file;
+  private final int schemaId;
+  private final List<Leaf> leaves;
+  private final Field written;
+  private final int bucketColumn;
+  private final int offsetColumn;
+  private final long rowBytes;
+
+  /** Bytes of the file that begin at a position, and hold at least the range that was named. */
+  public record Fetched(byte[] bytes, long position) {}
+
+  /** The file must be in one of the layout's schemas. */
+  public FlushReader(StreamLayout layout, StoredFile file) {
+    Schema schema = ParquetMerger.schemaOf(layout, file);
+    Field stored = Field.row(schema.columns(), layout.spec());
+    this.file = file;
+    this.schemaId = schema.schemaId();
+    this.leaves = Leaf.of(stored);
+    this.written = layout.row(schemaId);
+    this.bucketColumn = stored.leavesBefore(StreamLayout.BUCKET_COLUMN);
+    this.offsetColumn = stored.leavesBefore(StreamLayout.OFFSET_COLUMN);
+    this.rowBytes = Math.ceilDiv(file.plainBytes(), file.rows());
+  }
+
+  /** The schema of the rows that it gives. */
+  public int schemaId() {
+    return schemaId;
+  }
+
+  /**
+   * What {@link #index} needs: nothing if the footer has it, and else two columns of each group.
+   */
+  public List<Range> indexRanges() {
+    List<Range> ranges = new ArrayList<>();
+    for (StoredGroup group : file.buckets == null ? file.groups : List.<StoredGroup>of()) {
+      long start = group.chunks().get(Math.min(bucketColumn, offsetColumn)).start();
+      long end = group.chunks().get(Math.max(bucketColumn, offsetColumn)).end();
+      ranges.add(new Range(start, Math.toIntExact(end - start)));
+    }
+    return ranges;
+  }
+
+  public BucketIndex index(List<Fetched> ranges) {
+    if (file.buckets != null) {
+      return BucketIndex.parse(file.buckets);
+    }
+    BucketIndex index = new BucketIndex();
+    try (Workspace workspace = Workspace.borrow()) {
+      for (int number = 0; number < file.groups.size(); number++) {
+        StoredGroup group = file.groups.get(number);
+        Bytes buckets = positions(group, bucketColumn, ranges.get(number), workspace);
+        Bytes offsets = positions(group, offsetColumn, ranges.get(number), workspace);
+        for (int row = 0; row < group.rows(); row++) {
+          index.add(
+              buckets.getInt(Integer.BYTES * row), offsets.getLong(Long.BYTES * row), 1, number);
+        }
+      }
+    }
+    return index;
+  }
+
+  /** About how much memory a row takes once it is decoded. */
+  public long rowBytes() {
+    return rowBytes;
+  }
+
+  /** About how much memory this object takes. */
+  public long memoryBytes() {
+    return leaves.size() * (1_000 + 64L * file.groups.size())
+        + (file.bytes == null ? 0 : file.bytes.length);
+  }
+
+  /** One pass over the row groups of some buckets. Its calls must not overlap. */
+  public final class Decoding {
+    private final BitSet groups = new BitSet();
+    private final Collection<BucketIndex.Entry> wanted;
+
+    /** By bucket. */
+    private @Nullable OffsetRows[] outputs = {};
+
+    public Decoding(Collection<BucketIndex.Entry> wanted) {
+      this.wanted = wanted;
+      wanted.forEach(entry -> groups.or(entry.groups));
+    }
+
+    /** Each must be fetched, and passed to {@link #add}. */
+    public List<Range> ranges() {
+      List<Range> ranges = new ArrayList<>();
+      for (StoredGroup group : groups.stream().mapToObj(file.groups::get).toList()) {
+        boolean joins =
+            !ranges.isEmpty()
+                && group.start() - ranges.getLast().end() <= BRIDGED_BYTES
+                && group.end() - ranges.getLast().position() <= RANGE_BYTES;
+        long start = joins ? ranges.removeLast().position() : group.start();
+        ranges.add(new Range(start, Math.toIntExact(group.end() - start)));
+      }
+      return ranges;
+    }
+
+    /** About the most memory that it takes at once, with all its ranges. */
+    public long memoryBytes() {
+      return ranges().stream().mapToLong(Range::length).sum()
+          + file.groupBytes()
+          + rowBytes() * wanted.stream().mapToLong(BucketIndex.Entry::rows).sum();
+    }
+
+    public Decoding add(Range range, Fetched fetched) {
+      if (outputs.length == 0) {
+        allocate();
+      }
+      try (Workspace workspace = Workspace.borrow()) {
+        groups.stream()
+            .mapToObj(file.groups::get)
+            .filter(group -> group.start() >= range.position() && group.end() <= range.end())
+            .forEach(group -> decode(group, fetched, workspace));
+      }
+      return this;
+    }
+
+    /** By bucket, its rows in order. */
+    public Map<Integer, OffsetRows> finish() {
+      Map<Integer, OffsetRows> sorted = new TreeMap<>();
+      for (BucketIndex.Entry entry : wanted) {
+        int bucket = entry.bucket();
+        sorted.put(bucket, OffsetRows.sorted(List.of(requireNonNull(outputs[bucket]))));
+        outputs[bucket] = null;
+      }
+      return sorted;
+    }
+
+    private void allocate() {
+
+      int highest = wanted.stream().mapToInt(BucketIndex.Entry::bucket).max().orElseThrow();
+      outputs = new OffsetRows[highest + 1];
+      for (BucketIndex.Entry entry : wanted) {
+        outputs[entry.bucket()] =
+            new OffsetRows(entry.from(), entry.rows(), Math.toIntExact(entry.rows() * rowBytes));
+      }
+    }
+
+    private void decode(StoredGroup group, Fetched fetched, Workspace workspace) {
+      Bytes buckets = positions(group, bucketColumn, fetched, workspace);
+      Bytes offsets = positions(group, offsetColumn, fetched, workspace);
+      List<DecodedColumn> columns = new ArrayList<>();
+      for (int i = 0; i < leaves.size(); i++) {
+        if (i != bucketColumn && i != offsetColumn) {
+          columns.add(column(group, i, fetched, workspace));
+        }
+      }
+      Assembler assembler = new Assembler(written, columns);
+      int skipped = 0;
+      for (int row = 0; row < group.rows(); row++) {
+        int bucket = buckets.getInt(Integer.BYTES * row);
+        OffsetRows rows = bucket < outputs.length ? outputs[bucket] : null;
+        if (rows == null) {
+          skipped++;
+          continue;
+        }
+        if (skipped > 0) {
+          assembler.skipRows(skipped);
+          skipped = 0;
+        }
+        assembler.writeRow(rows.output());
+        rows.endRow(offsets.getLong(Long.BYTES * row));
+      }
+      assembler.skipRows(skipped);
+      assembler.requireAllUsed();
+    }
+  }
+
+  private Bytes positions(StoredGroup group, int column, Fetched fetched, Workspace workspace) {
+    Bytes values = column(group, column, fetched, workspace).values;
+    if (values.size() != group.rows() * leaves.get(column).width()) {
+      throw new IllegalArgumentException("Not every row has a bucket and an offset");
+    }
+    return values;
+  }
+
+  private DecodedColumn column(StoredGroup group, int column, Fetched from, Workspace workspace) {
+    return DecodedColumn.of(
+        leaves.get(column), group.chunks().get(column), from.bytes, from.position, workspace);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.firth.tables.replay;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Values that are loaded or being loaded, within a limit on their memory. The least recently used
+ * goes first. A cache that favours frequent use would drop what has been read ahead. Used on the
+ * loop.
+ */
+final class Cache<K, V> {
+  private static final long ENTRY_BYTES = 300;
+
+  private static final class Entry<V> {
+    final CompletableFuture<V> value;
+    long bytes;
+    long usedMs;
+
+    Entry(CompletableFuture<V> value) {
+      this.value = value;
+    }
+  }
+
+  private final Loop loop;
+  private final long limit;
+  private final ToLongFunction<V> size;
+  private final SequencedMap<K, Entry<V>> entries = new LinkedHashMap<>();
+  private long bytes;
+
+  Cache(Loop loop, long limit, ToLongFunction<V> size) {
+    this.loop = loop;
+    this.limit = limit;
+    this.size = size;
+  }
+
+  /** A load that fails is forgotten. */
+  CompletableFuture<V> get(K key, Supplier<CompletableFuture<V>> load) {
+    return find(key).orElseGet(() -> put(key, load.get()));
+  }
+
+  Optional<CompletableFuture<V>> find(K key) {
+    Optional<Entry<V>> known = Optional.ofNullable(entries.get(key));
+    known.ifPresent(entry -> use(key, entry));
+    return known.map(entry -> entry.value);
+  }
+
+  private CompletableFuture<V> put(K key, CompletableFuture<V> loading) {
+    Entry<V> entry = new Entry<>(loading);
+    use(key, entry);
+    Futures.on(entry.value, value -> loaded(key, entry, value), _ -> entries.remove(key, entry));
+    return entry.value;
+  }
+
+  boolean has(K key) {
+    return entries.containsKey(key);
+  }
+
+  /** Null unless it has been loaded. */
+  @Nullable V ready(K key) {
+    return entries.get(key) instanceof Entry<V> entry && entry.value.state() == Future.State.SUCCESS
+        ? entry.value.resultNow()
+        : null;
+  }
+
+  void remove(K key) {
+    if (entries.remove(key) instanceof Entry<V> entry) {
+      bytes -= entry.bytes;
+    }
+  }
+
+  void removeUnusedSince(long ms) {
+    while (!entries.isEmpty() && entries.firstEntry().getValue().usedMs < ms) {
+      remove(entries.firstEntry().getKey());
+    }
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  private void use(K key, Entry<V> entry) {
+    entry.usedMs = loop.nowMs();
+    entries.putLast(key, entry);
+  }
+
+  /**
+   * The newest value stays even if it is over the limit, or each read of it would load it again.
+   */
+  private void loaded(K key, Entry<V> entry, V value) {
+    if (!entry.equals(entries.get(key))) {
+      return;
+    }
+    entry.bytes = ENTRY_BYTES + size.applyAsLong(value);
+    bytes += entry.bytes;
+    use(key, entry);
+    Iterator<Entry<V>> oldest = entries.values().iterator();
+    while (bytes > Math.max(limit, entry.bytes)) {
+      Entry<V> next = oldest.next();
+      if (next.bytes > 0) {
+        bytes -= next.bytes;
+        oldest.remove();
+      }
+    }
+  }
+}

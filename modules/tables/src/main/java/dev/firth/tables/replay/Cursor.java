@@ -1,0 +1,203 @@
+package dev.firth.tables.replay;
+
+import dev.firth.rows.LoggedRows;
+import dev.firth.rows.format.OffsetRows;
+import dev.firth.rows.parquet.BucketIndex;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A follower's place in a bucket, with the spans ahead of it. Reads carry no handle: one that
+ * begins within the last answer, or at its end, is taken to be the same follower's. Used on the
+ * loop.
+ *
+ * <p>It reads further ahead each time the follower has to wait, so a slow follower holds little.
+ */
+final class Cursor {
+  private final FollowedTable table;
+  private final ReadAheadBudget budget;
+  private final DecodedRows rows;
+  private final int bucket;
+  private final Gate turns = new Gate(1);
+
+  /** The spans whose rows have been asked for, and then those that have only been found. */
+  private final Deque<Started> started = new ArrayDeque<>();
+
+  private final Deque<Span> found = new ArrayDeque<>();
+
+  private int startedFiles;
+  private int foundFiles;
+  private long ownBytes;
+  private long sharedBytes;
+
+  /** Where the last read began, and where the furthest ended. */
+  private long position;
+
+  private long answered;
+
+  /** Where the last span that was found ends, and its version. */
+  private long searched;
+
+  private long sequence = Search.UNKNOWN;
+
+  private CompletableFuture<Void> searching = Futures.done();
+
+  /** How many files to read ahead. */
+  private int depth = 1;
+
+  private boolean readsAhead = true;
+  private long usedMs;
+
+  /** {@code sharedBytes} also counts the rows of the other buckets that are decoded with it. */
+  private record Started(Span span, long sharedBytes) {}
+
+  Cursor(FollowedTable table, ReadAheadBudget budget, DecodedRows rows, int bucket, long offset) {
+    this.table = table;
+    this.budget = budget;
+    this.rows = rows;
+    this.bucket = bucket;
+    this.position = offset;
+    this.answered = offset;
+    this.searched = offset;
+    budget.join();
+  }
+
+  long position() {
+    return position;
+  }
+
+  /** Whether it will soon need some rows of its bucket. See {@link ReadAheadBudget#reachBytes}. */
+  boolean approaches(BucketIndex.Entry entry, long rowBytes, double share) {
+    return position < entry.to()
+        && (entry.from() - position) * rowBytes <= budget.reachBytes(share);
+  }
+
+  /** After a failure it serves no more reads, as what it has found may be out of date. */
+  boolean continuesAt(long offset) {
+    return readsAhead && position <= offset && offset <= answered;
+  }
+
+  boolean isIdleSince(long ms) {
+    return turns.admits(1) && (usedMs < ms || !readsAhead);
+  }
+
+  /** At least one row. The offset must be committed. */
+  CompletableFuture<List<LoggedRows>> read(long offset, int maxBytes, long nowMs) {
+    position = offset;
+    usedMs = nowMs;
+    return turns.run(
+        1,
+        () -> readInTurn(offset, maxBytes).whenComplete((_, error) -> readsAhead &= error == null));
+  }
+
+  /** It must be idle. */
+  void close() {
+    readsAhead = false;
+    budget.leave(ownBytes);
+  }
+
+  private CompletableFuture<List<LoggedRows>> readInTurn(long offset, int maxBytes) {
+    while (!started.isEmpty() && started.getFirst().span.to() <= offset) {
+      pass(started.removeFirst());
+    }
+    CompletableFuture<OffsetRows> first =
+        (started.isEmpty() && found.isEmpty() ? search() : Futures.done())
+            .thenCompose(
+                _ -> started.isEmpty() ? startNext() : rows.get(table, started.getFirst().span));
+    if (!first.isDone() && sequence != Search.UNKNOWN) {
+      depth = Math.min(2 * depth, budget.mostFiles());
+    }
+    readAhead();
+    return first.thenApply(ready -> take(ready, offset, maxBytes));
+  }
+
+  private List<LoggedRows> take(OffsetRows first, long offset, int maxBytes) {
+    List<LoggedRows> runs = new ArrayList<>();
+    long next = offset;
+    long room = maxBytes;
+    for (Started each : started) {
+      Span span = each.span;
+      OffsetRows ready = runs.isEmpty() ? first : rows.ifReady(span);
+      if (ready == null || next < span.from()) {
+        break;
+      }
+      int row = (int) (next - span.from());
+      int count = Math.max(ready.fitting(row, room), runs.isEmpty() ? 1 : 0);
+      if (count > 0) {
+        runs.add(
+            new LoggedRows(bucket, next, count, span.schemaId(), ready.slice(row, count, next)));
+        room -= runs.getLast().bytes().remaining();
+        next += count;
+      }
+    }
+    answered = Math.max(answered, next);
+    return runs;
+  }
+
+  private void readAhead() {
+    while (readsAhead
+        && !found.isEmpty()
+        && startedFiles < depth
+        && budget.allows(ownBytes + found.getFirst().bytes(), sharedBytes)
+        && rows.hasRoomFor(found.getFirst())) {
+      goOnAfter(startNext());
+    }
+    if (readsAhead
+        && depth > 1
+        && searching.isDone()
+        && foundFiles < depth
+        && searched < table.table().committed(bucket)) {
+      goOnAfter(search());
+    }
+  }
+
+  private void goOnAfter(CompletableFuture<?> work) {
+    if (!work.isDone() || work.isCompletedExceptionally()) {
+      Futures.on(work, _ -> readAhead(), _ -> readsAhead = false);
+    }
+  }
+
+  private CompletableFuture<Void> search() {
+    if (searching.isDone()) {
+      searching =
+          table
+              .search(bucket)
+              .spans(searched, sequence, depth)
+              .thenAccept(
+                  spans -> {
+                    found.addAll(spans);
+                    spans.forEach(span -> foundFiles += span.files().size());
+                    searched = spans.getLast().to();
+                    sequence = spans.getLast().sequence();
+                  });
+    }
+    return searching;
+  }
+
+  private CompletableFuture<OffsetRows> startNext() {
+    Span span = found.removeFirst();
+    started.add(new Started(span, table.sharedBytes(span)));
+    foundFiles -= span.files().size();
+    count(started.getLast(), 1);
+    return rows.get(table, span);
+  }
+
+  private void pass(Started passed) {
+    count(passed, -1);
+    if (!table.isFollowedBelow(bucket, passed.span.to())) {
+      rows.forget(passed.span);
+    }
+  }
+
+  private void count(Started span, int sign) {
+    startedFiles += sign * span.span.files().size();
+    ownBytes += sign * span.span.bytes();
+    sharedBytes += sign * span.sharedBytes;
+    budget.add(sign * span.span.bytes());
+  }
+}

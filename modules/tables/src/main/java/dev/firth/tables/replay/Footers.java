@@ -1,0 +1,99 @@
+package dev.firth.tables.replay;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.rows.StreamLayout;
+import dev.firth.rows.parquet.FlushReader;
+import dev.firth.rows.parquet.FlushReader.Fetched;
+import dev.firth.rows.parquet.StoredFile;
+import dev.firth.rows.parquet.StoredFile.Range;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
+import dev.firth.runtime.Loop;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Opens flushed files, and keeps them open for a while. Used on the loop. */
+final class Footers {
+  /** A file up to this size is read whole, which saves a request for its rows. */
+  private static final int WHOLE_BYTES = 512 << 10;
+
+  /** Enough for the footer of 64 row groups of about 20 columns. */
+  private static final int TAIL_BYTES = 128 << 10;
+
+  /** About what an open file takes besides the bytes that were read. */
+  private static final int OPEN_BYTES = 16 << 10;
+
+  private final FileReads reads;
+  private final Gate opening;
+  private final Cache<String, OpenFile> open;
+
+  Footers(Loop loop, FileReads reads, long memoryBytes) {
+    this.reads = reads;
+    this.opening = new Gate(memoryBytes / 4);
+    this.open = new Cache<>(loop, memoryBytes / 4 * 3, OpenFile::memoryBytes);
+  }
+
+  /** About how much memory it takes to open a file of this size. */
+  static long cost(long fileBytes) {
+    return OPEN_BYTES + firstRead(fileBytes);
+  }
+
+  /** The most that the files which one reader opens together should cost. */
+  long batchCost() {
+    return opening.limit();
+  }
+
+  CompletableFuture<OpenFile> open(StreamLayout layout, FlushedFile file) {
+    return open.get(file.key(), () -> opening.run(cost(file.bytes()), () -> read(layout, file)));
+  }
+
+  @Nullable OpenFile ifOpen(FlushedFile file) {
+    return open.ready(file.key());
+  }
+
+  /** Makes no request for a file that has been read whole. */
+  CompletableFuture<Fetched> fetch(OpenFile file, Range range) {
+    return fetch(file.file(), file.whole(), range);
+  }
+
+  private CompletableFuture<Fetched> fetch(FlushedFile file, @Nullable Fetched whole, Range range) {
+    return whole == null ? reads.range(file.key(), range) : completedFuture(whole);
+  }
+
+  Cache<?, ?> cache() {
+    return open;
+  }
+
+  private static long firstRead(long fileBytes) {
+    return fileBytes <= WHOLE_BYTES ? fileBytes : TAIL_BYTES;
+  }
+
+  private CompletableFuture<OpenFile> read(StreamLayout layout, FlushedFile file) {
+    return tail(file, firstRead(file.bytes()))
+        .thenCompose(
+            tail -> {
+              long needed = StoredFile.footerBytes(tail.bytes());
+              return needed > tail.bytes().length && needed < file.bytes()
+                  ? tail(file, needed)
+                  : completedFuture(tail);
+            })
+        .thenCompose(tail -> parse(layout, file, tail));
+  }
+
+  private CompletableFuture<Fetched> tail(FlushedFile file, long bytes) {
+    return reads.range(file.key(), new Range(file.bytes() - bytes, Math.toIntExact(bytes)));
+  }
+
+  private CompletableFuture<OpenFile> parse(StreamLayout layout, FlushedFile file, Fetched tail) {
+    Fetched whole = tail.position() == 0 ? tail : null;
+    return reads
+        .parse(
+            file.key(), () -> new FlushReader(layout, new StoredFile(tail.bytes(), file.bytes())))
+        .thenCompose(
+            reader ->
+                Futures.map(reader.indexRanges(), range -> fetch(file, whole, range))
+                    .thenCompose(ranges -> reads.parse(file.key(), () -> reader.index(ranges)))
+                    .thenApply(index -> new OpenFile(file, reader, index, whole)));
+  }
+}

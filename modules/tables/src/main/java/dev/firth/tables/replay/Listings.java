@@ -1,0 +1,99 @@
+package dev.firth.tables.replay;
+
+import dev.firth.rows.StreamLayout;
+import dev.firth.runtime.Gate;
+import dev.firth.runtime.Loop;
+import dev.firth.tables.DataKey;
+import dev.firth.tables.StreamTable;
+import dev.firth.tables.manifest.EntryFormat;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.manifest.ManifestList;
+import dev.firth.tables.replay.Timeline.Append;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.iceberg.Schema;
+
+/** Reads which flushed files a snapshot added, and keeps that for a while. Used on the loop. */
+final class Listings {
+  private static final long LIST_BYTES = 64 << 10;
+  private static final long MANIFEST_BYTES = 400;
+
+  private final FileReads reads;
+  private final Gate parsing;
+  private final Cache<String, List<Manifest>> lists;
+  private final Cache<String, List<FlushedFile>> manifests;
+
+  Listings(Loop loop, FileReads reads, long memoryBytes) {
+    this.reads = reads;
+    this.parsing = new Gate(memoryBytes / 4);
+    this.lists = new Cache<>(loop, memoryBytes / 8, list -> list.size() * MANIFEST_BYTES);
+    this.manifests =
+        new Cache<>(loop, memoryBytes / 8 * 5, files -> files.size() * FlushedFile.MEMORY_BYTES);
+  }
+
+  /** The manifests in which a snapshot adds files, in order of the oldest version in each. */
+  CompletableFuture<List<Manifest>> manifests(Append append) {
+    String key = reads.key(append.manifestList).orElseThrow();
+    long id = append.snapshotId;
+    return lists.get(
+        key,
+        () ->
+            read(
+                key,
+                LIST_BYTES,
+                list ->
+                    ManifestList.read(list).stream()
+                        .filter(m -> m.snapshotId() == id && !m.deletes() && m.added().files() > 0)
+                        .sorted(Comparator.comparingLong(Manifest::minSequence))
+                        .toList()));
+  }
+
+  /** The flushed files that a manifest adds, in order of version. It may also add imported ones. */
+  CompletableFuture<List<FlushedFile>> files(StreamTable table, Manifest manifest) {
+    String key = reads.key(manifest.uri()).orElseThrow();
+    return manifests.get(
+        key, () -> read(key, manifest.length(), bytes -> files(table, manifest, bytes)));
+  }
+
+  List<Cache<?, ?>> caches() {
+    return List.of(lists, manifests);
+  }
+
+  private <T> CompletableFuture<T> read(String key, long bytes, Function<byte[], T> parser) {
+    return parsing.run(
+        bytes,
+        () ->
+            reads
+                .whole(key, bytes)
+                .thenCompose(file -> reads.parse(key, () -> parser.apply(file))));
+  }
+
+  private List<FlushedFile> files(StreamTable table, Manifest manifest, byte[] bytes) {
+    Schema schema = table.layout().schema();
+    int bucketId = schema.findField(StreamLayout.BUCKET_COLUMN).fieldId();
+    int offsetId = schema.findField(StreamLayout.OFFSET_COLUMN).fieldId();
+    List<FlushedFile> files = new ArrayList<>();
+    EntryFormat.readAdded(
+        bytes,
+        manifest,
+        entry -> {
+          String key = reads.key(entry.uri()).orElse("");
+          DataKey.parse(table.dataPrefix(), key)
+              .ifPresent(
+                  name ->
+                      files.add(
+                          new FlushedFile(
+                              key,
+                              entry.bytes(),
+                              entry.sequence(),
+                              name.wallMs(),
+                              FlushedFile.Bounds.of(entry, bucketId),
+                              FlushedFile.Bounds.of(entry, offsetId))));
+        });
+    files.sort(Comparator.comparingLong(FlushedFile::sequence));
+    return files;
+  }
+}

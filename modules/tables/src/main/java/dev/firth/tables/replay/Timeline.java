@@ -1,0 +1,154 @@
+package dev.firth.tables.replay;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.tables.StreamTable;
+import dev.firth.tables.head.Ancestry;
+import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Progress;
+import dev.firth.tables.head.Snap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.iceberg.SnapshotSummary;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The snapshots of a table's main branch that added streamed rows, oldest first. Each lists its
+ * files as they were flushed, whatever has become of them since. Immutable, and safe for any
+ * thread.
+ */
+final class Timeline {
+  private final StreamTable table;
+  private final List<Append> appends = new ArrayList<>();
+
+  /** The offsets before the first append. Rows below them are only in the root, and compacted. */
+  private long[] base;
+
+  /** By a snapshot's JSON. The next timeline then parses only the new ones. */
+  private final Map<String, Parsed> parsed = new HashMap<>();
+
+  private static final class Parsed {
+    final long[] offsets;
+    final String list;
+    final int files;
+    final long rows;
+    final long bytes;
+    final boolean root;
+
+    Parsed(Snap snap) {
+      JsonNode summary = snap.summary();
+      offsets =
+          summary.path(Progress.OFFSETS).textValue() instanceof String text
+              ? Arrays.stream(text.split(",", -1)).mapToLong(Long::parseLong).toArray()
+              : new long[0];
+      list = snap.manifestList();
+      files = summary.path(SnapshotSummary.ADDED_FILES_PROP).asInt();
+      rows = summary.path(SnapshotSummary.ADDED_RECORDS_PROP).asLong();
+      bytes = summary.path(SnapshotSummary.ADDED_FILE_SIZE_PROP).asLong(Long.MAX_VALUE);
+      root = snap.isRoot();
+    }
+  }
+
+  /** A version, or a synthetic snapshot that has joined the appends of up to six hours. */
+  final class Append {
+    final long snapshotId;
+    final long timeMs;
+    final String manifestList;
+    final int files;
+
+    /** Of the files, or the highest number if the snapshot does not say. */
+    final long bytes;
+
+    private final long[] from;
+    private final long[] to;
+
+    private Append(Snap snap, Parsed summary, long[] from) {
+      this.snapshotId = snap.id();
+      this.timeMs = snap.timestampMs();
+      this.manifestList = summary.list;
+      this.files = summary.files;
+      this.bytes = summary.bytes;
+      this.from = from;
+      this.to = summary.offsets;
+    }
+
+    long from(int bucket) {
+      return bucket < from.length ? from[bucket] : table.start(bucket);
+    }
+
+    long to(int bucket) {
+      return bucket < to.length ? to[bucket] : 0;
+    }
+  }
+
+  Timeline(StreamTable table, Metadata history, @Nullable Timeline earlier) {
+    this.table = table;
+    this.base = table.committed().stream().mapToLong(Long::longValue).toArray();
+    long[] reached = null;
+    boolean afterRoot = false;
+    for (Snap snap : mainBranch(history)) {
+      Parsed summary =
+          earlier != null && earlier.parsed.get(snap.json()) instanceof Parsed known
+              ? known
+              : new Parsed(snap);
+      parsed.put(snap.json(), summary);
+      boolean flushes = snap.own() && snap.appends() && !summary.root;
+      if (summary.offsets.length == 0) {
+        afterRoot = summary.root;
+        continue;
+      }
+      if (reached == null) {
+        // Streams began here if an earlier version had none, or if all their rows are added here.
+        boolean began =
+            (parsed.size() > 1 && !afterRoot)
+                || Arrays.stream(summary.offsets).sum() == summary.rows;
+        base = flushes && began ? new long[table.firstBuckets()] : summary.offsets;
+        reached = base;
+      }
+      if (flushes && !Arrays.equals(reached, summary.offsets)) {
+        appends.add(new Append(snap, summary, reached));
+        reached = summary.offsets;
+      }
+    }
+  }
+
+  StreamTable table() {
+    return table;
+  }
+
+  /** No lower offset can be read. Unless {@link #hidesStart}, this one can. */
+  long floor(int bucket) {
+    if (bucket < base.length) {
+      return base[bucket];
+    }
+    boolean inAVersion = !appends.isEmpty() && bucket < appends.getLast().to.length;
+    return inAVersion ? table.start(bucket) : table.committed(bucket);
+  }
+
+  /** Whether only the files can tell at which offset a doubling made the bucket. */
+  boolean hidesStart(int bucket) {
+    return bucket >= base.length && floor(bucket) == 0;
+  }
+
+  /** Those that have rows of a bucket at or above an offset. */
+  Stream<Append> appends(int bucket, long offset) {
+    return appends.stream()
+        .filter(append -> append.to(bucket) > Math.max(offset, append.from(bucket)));
+  }
+
+  private static List<Snap> mainBranch(Metadata history) {
+    List<Snap> branch = new ArrayList<>();
+    history
+        .current()
+        .ifPresent(
+            tip -> {
+              branch.addAll(new Ancestry(history).before(tip, Set.of()));
+              branch.add(tip);
+            });
+    return branch;
+  }
+}

@@ -1,0 +1,131 @@
+package dev.firth.upkeep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.rows.LoggedRows;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.RowBytes;
+import dev.firth.runtime.Futures;
+import dev.firth.store.Blob;
+import dev.firth.store.Storage;
+import dev.firth.store.Store;
+import dev.firth.tables.BucketPage;
+import dev.firth.tables.head.Heads;
+import dev.firth.tables.replay.Replay;
+import dev.firth.wire.TableRef;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads the table's committed rows on another node, whose requests take 125 ms and are counted. */
+final class Follower {
+  static final long TRIP_MS = 125;
+
+  /** The key of each request. */
+  final List<String> requests = new ArrayList<>();
+
+  long parquetBytes;
+
+  private final OneNode node;
+  private final TableRef table;
+  private final Replay replay;
+
+  Follower(OneNode node, long memoryBytes, long graceMs) {
+    this.node = node;
+    this.table = node.table().ref();
+    InvocationHandler slow =
+        (_, method, arguments) -> {
+          Object answer = method.invoke(node.store, arguments);
+          return answer instanceof CompletableFuture<?> done
+              ? delayed((String) arguments[0], done.join())
+              : answer;
+        };
+    Store store =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(), new Class<?>[] {Store.class}, slow);
+    Storage storage = new Storage(node.loop, store);
+    replay =
+        new Replay(
+            node.loop, storage, new Heads(node.loop, storage, 16 << 20), memoryBytes, graceMs);
+  }
+
+  BucketPage page(int bucket, long offset, int maxBytes) {
+    return node.loop.await(replay.read(table, bucket, offset, maxBytes));
+  }
+
+  long earliest(int bucket) {
+    return node.loop.await(replay.earliest(table, bucket));
+  }
+
+  long offsetAt(int bucket, long timeMs) {
+    return node.loop.await(replay.offsetAt(table, bucket, timeMs));
+  }
+
+  /** For each offset from this one on, its row's {@code n}, or null if it was passed over. */
+  List<Integer> numbers(int bucket, long offset, int maxBytes) {
+    return node.loop.await(follow(bucket, offset, maxBytes));
+  }
+
+  CompletableFuture<List<Integer>> follow(int bucket, long offset, int maxBytes) {
+    List<Integer> numbers = new ArrayList<>();
+    return readOn(bucket, offset, maxBytes, numbers).thenApply(_ -> numbers);
+  }
+
+  long requestsFor(String suffix) {
+    return requests.stream().filter(key -> key.endsWith(suffix)).count();
+  }
+
+  private CompletableFuture<Void> readOn(int bucket, long first, int maxBytes, List<Integer> into) {
+    return replay
+        .read(table, bucket, first + into.size(), maxBytes)
+        .thenComposeAsync(
+            page -> {
+              int before = into.size();
+              for (LoggedRows run : page.rows()) {
+                passOver(run.offset() - first, into);
+                add(run, page.table().layout().row(run.schemaId()), into);
+              }
+              passOver(page.next() - first, into);
+              assertThat(
+                      page.bytes() <= maxBytes
+                          || page.rows().stream().mapToInt(LoggedRows::rowCount).sum() == 1)
+                  .isTrue();
+              assertThat(into.size() > before || page.next() == page.end()).isTrue();
+              return page.next() == page.end()
+                  ? Futures.done()
+                  : readOn(bucket, first, maxBytes, into);
+            },
+            node.loop);
+  }
+
+  private static void passOver(long size, List<Integer> into) {
+    assertThat(size).isGreaterThanOrEqualTo(into.size());
+    while (into.size() < size) {
+      into.add(null);
+    }
+  }
+
+  private static void add(LoggedRows run, Field row, List<Integer> into) {
+    int n = row.indexOf("n");
+    int at = 0;
+    for (int i = 0; i < run.rowCount(); i++) {
+      Object value =
+          RowBytes.value(row.children[n], run.bytes(), RowBytes.find(row, run.bytes(), at, n));
+      into.add(((Number) value).intValue());
+      at = RowBytes.skip(row, run.bytes(), at);
+    }
+    assertThat(at).isEqualTo(run.bytes().limit());
+  }
+
+  private CompletableFuture<?> delayed(String key, Object answer) {
+    requests.add(key);
+    if (key.endsWith(".parquet") && ((Optional<?>) answer).orElse(null) instanceof Blob blob) {
+      parquetBytes += blob.bytes().length;
+    }
+    return node.loop.sleep(TRIP_MS).thenApply(_ -> answer);
+  }
+}

@@ -1,0 +1,273 @@
+package dev.firth.upkeep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.runtime.Futures;
+import dev.firth.tables.Flush;
+import dev.firth.tables.manifest.Entries;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.transforms.Transforms;
+import org.apache.iceberg.types.Types;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Followers read committed rows beside everything that changes a table's files and history. */
+class ReplayTest {
+  private static final long GRACE_MS = 600_000;
+  private static final long HOUR_MS = 3_600_000;
+  private static final int PAGE = 1 << 20;
+
+  private final OneNode node = new OneNode(GRACE_MS);
+
+  /** By bucket and offset, each row's {@code n}. It is null before a doubling made the bucket. */
+  private final Map<Integer, List<Integer>> logs = new TreeMap<>();
+
+  private Random random = new Random(1);
+  private int next;
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyRowComesOnceAndInOrderWhateverHasHappenedToTheTable(int seed) throws IOException {
+    random = new Random(seed);
+    Engine engine =
+        new Engine(
+            node,
+            "firth.buckets",
+            "2",
+            "firth.compaction.files",
+            "4",
+            "firth.recent-snapshots",
+            "6");
+    Map<Long, List<Long>> committedAt = new TreeMap<>();
+    for (int step = 0; step < 100; step++) {
+      committedAt.put(node.loop.wallMs(), node.table().committed());
+      write(1 + random.nextInt(12), () -> random.nextInt(1 + random.nextInt(40)), 0);
+      switch (step) {
+        case 25 -> engine.table().updateSpec().addField(Expressions.bucket("n", 3)).commit();
+        case 20 -> engine.table().newAppend().appendFile(engine.upload("outside", 5)).commit();
+        case 30 ->
+            engine
+                .table()
+                .updateSchema()
+                .updateColumn("n", Types.LongType.get())
+                .deleteColumn("ts")
+                .commit();
+        case 40, 70 -> doubleBuckets(engine);
+        case 50 -> engine.table().newDelete().deleteFile(engine.files().getFirst()).commit();
+        case 60 -> engine.table().rewriteManifests().clusterBy(_ -> 0).commit();
+        default -> {}
+      }
+      node.loop.advance(random.nextInt(10) == 0 ? HOUR_MS / 3 : 2_000 + random.nextInt(20_000));
+    }
+    assertThat(node.count("compactions")).isPositive();
+    assertThat(engine.table().snapshots())
+        .anyMatch(s -> "joined".equals(s.summary().get("firth.synthetic")));
+
+    Follower follower = follower(seed % 2 == 0 ? 16 << 20 : 64 << 10);
+    logs.forEach(
+        (bucket, log) -> {
+          int start = log.lastIndexOf(null) + 1;
+          assertThat(follower.earliest(bucket)).isEqualTo(start);
+          assertThat(follower.offsetAt(bucket, 0)).isEqualTo(start);
+          assertThat(follower.offsetAt(bucket, node.loop.wallMs())).isEqualTo(log.size());
+          for (int offset = start; offset <= log.size(); offset += 1 + random.nextInt(40)) {
+            assertThat(follower.numbers(bucket, offset, 1 << random.nextInt(12)))
+                .isEqualTo(log.subList(offset, log.size()));
+          }
+        });
+    committedAt.forEach(
+        (timeMs, offsets) -> {
+          int bucket = random.nextInt(offsets.size());
+          assertThat(follower.offsetAt(bucket, timeMs)).isEqualTo(offsets.get(bucket));
+        });
+    assertFails(() -> follower.page(7, 0, PAGE), ErrorCode.OFFSET_NOT_KEPT, "earliest");
+  }
+
+  @Test
+  void aSeekAmongJoinedVersionsOpensFewFilesAndReadingAheadHidesTheStoresLatency() {
+    new Engine(node, "firth.compaction.enabled", "false", "firth.recent-snapshots", "32");
+    // The buckets' offsets drift apart, so the bounds of most files take in any one of them.
+    for (int i = 0; i < 1_000; i++) {
+      write(20, () -> next % 10 == 0 ? 3 : 1, 0);
+    }
+    node.loop.advance(HOUR_MS);
+    int light = bucketOf(3, 4);
+
+    Follower follower = follower(64 << 20);
+    assertThat(follower.page(light, 1_501, 1).next()).isEqualTo(1_502);
+    assertThat(follower.requestsFor(".parquet")).isLessThan(40);
+
+    long startMs = node.loop.nowMs();
+    assertThat(follower.numbers(light, 0, PAGE)).isEqualTo(logs.get(light));
+    assertThat(node.loop.nowMs() - startMs).isLessThan(100 * Follower.TRIP_MS);
+    assertThat(follower.requestsFor(".parquet")).isLessThan(1_040);
+
+    follower.requests.clear();
+    node.loop.advance(HOUR_MS);
+    assertThat(follower.requests).isEmpty();
+  }
+
+  @Test
+  void followersOfAllBucketsShareEachFileAndALoneOneReadsOnlyItsRowGroups() {
+    new Engine(node, "firth.buckets", "64", "firth.compaction.enabled", "false");
+    for (int i = 0; i < 12; i++) {
+      write(128, () -> random.nextInt(1_000), 24_000);
+    }
+
+    Follower all = follower(64 << 20);
+    assertThat(node.loop.await(Futures.map(logs.keySet(), bucket -> all.follow(bucket, 0, PAGE))))
+        .containsExactlyElementsOf(logs.values());
+    assertThat(all.parquetBytes).isLessThan(node.flushedBytes * 3 / 2);
+
+    Follower one = follower(64 << 20);
+    assertThat(one.numbers(5, 0, PAGE)).isEqualTo(logs.get(5));
+    assertThat(one.parquetBytes).isLessThan(node.flushedBytes / 4);
+  }
+
+  @Test
+  void offsetsExpireWithTheHistoryAlsoUnderAFollowerThatHasThemInItsCache() {
+    Engine engine = new Engine(node, "firth.buckets", "1", "firth.compaction.files", "4");
+    for (int i = 0; i < 10; i++) {
+      write(2, () -> 1, 0);
+      node.loop.advance(20_000);
+    }
+    write(2, () -> 1, 0);
+    Follower follower = follower(16 << 20);
+    assertThat(follower.page(0, 0, 1).next()).isOne();
+
+    engine
+        .table()
+        .expireSnapshots()
+        .expireOlderThan(node.loop.wallMs() - 10_000)
+        .cleanExpiredFiles(false)
+        .commit();
+    node.loop.advance(2_000);
+
+    assertFails(() -> follower.page(0, 1, 1), ErrorCode.OFFSET_NOT_KEPT, "offset 1");
+    node.loop.advance(3 * GRACE_MS);
+    assertThat(follower.earliest(0)).isEqualTo(20);
+    assertThat(follower.numbers(0, 20, PAGE)).containsExactly(20, 21);
+  }
+
+  @Test
+  void streamsThatBeginInAnOldTableCanBeFollowedFromTheirFirstRow() throws IOException {
+    Engine engine = new Engine(node, Map.of());
+    engine.table().newAppend().appendFile(engine.upload("a", 5)).commit();
+    engine
+        .table()
+        .updateProperties()
+        .set("firth.bucket-key", "robot")
+        .set("firth.buckets", "1")
+        .set("history.expire.max-snapshot-age-ms", "" + HOUR_MS)
+        .commit();
+    node.loop.advance(3 * HOUR_MS);
+    Follower follower = follower(16 << 20);
+    assertThat(follower.numbers(0, 0, PAGE)).isEmpty();
+    write(3, () -> 1, 0);
+    assertThat(follower.numbers(0, 0, PAGE)).containsExactly(0, 1, 2);
+
+    node.loop.advance(HOUR_MS / 2);
+    assertThat(engine.table().snapshots())
+        .anyMatch(s -> "root".equals(s.summary().get("firth.synthetic")));
+    assertThat(follower.numbers(0, 0, PAGE)).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void rowsThatAreMissingAreAnErrorAndThoseAroundThemCanBeRead() {
+    Engine engine = new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
+    List<String> keys = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      keys.add(node.storage.key(node.firstFile(write(1, () -> 1, 0)).location()).orElseThrow());
+    }
+    node.store.delete(List.of(keys.get(4))).join();
+    node.store.put(keys.get(6), Unpooled.wrappedBuffer(new byte[2_000])).join();
+    engine.table().updateSpec().addField("robot").commit();
+    Flush whole =
+        node.upload(
+            OneNode.SELF, "{'robot': 1, 'n': 8}\n{'robot': 2, 'n': 9}\n{'robot': 1, 'n': 10}");
+    PartitionSpec spec = node.table().layout().spec();
+    List<DataFile> outer =
+        whole.files().getFirst().decode(spec).stream()
+            .filter(file -> file.recordCount() == 2)
+            .toList();
+    node.commit(
+        new Flush(
+            whole.ranges(),
+            List.of(Entries.of(spec, outer)),
+            whole.oldestAckMs(),
+            whole.throughMs()));
+
+    Follower follower = follower(16 << 20);
+    for (int offset : List.of(0, 1, 2, 3, 5, 7)) {
+      assertThat(follower.page(0, offset, offset < 3 ? 1 : PAGE).next()).isEqualTo(offset + 1);
+    }
+    assertFails(() -> follower.page(0, 4, PAGE), ErrorCode.INTERNAL, keys.get(4) + " is missing");
+    assertFails(
+        () -> follower.page(0, 6, PAGE), ErrorCode.INTERNAL, keys.get(6) + " cannot be decoded");
+    assertFails(() -> follower.page(0, 9, PAGE), ErrorCode.INTERNAL, "lack rows of bucket 0");
+  }
+
+  private Follower follower(long memoryBytes) {
+    return new Follower(node, memoryBytes, GRACE_MS);
+  }
+
+  private Flush write(int rows, IntSupplier robots, int noteBytes) {
+    StringBuilder lines = new StringBuilder();
+    int buckets = node.table().layout().buckets();
+    byte[] note = new byte[noteBytes];
+    for (int i = 0; i < rows; i++) {
+      int robot = robots.getAsInt();
+      random.nextBytes(note);
+      lines.append(
+          "{'robot': %d, 'n': %d, 'note': '%s'}\n"
+              .formatted(robot, next, Base64.getEncoder().encodeToString(note)));
+      log(bucketOf(robot, buckets)).add(next++);
+    }
+    return node.write(OneNode.SELF, lines.toString());
+  }
+
+  private void doubleBuckets(Engine engine) {
+    int buckets = node.table().layout().buckets();
+    engine.table().updateProperties().set("firth.buckets", "" + 2 * buckets).commit();
+    node.loop.await(node.tables.streams().finishDoubling(node.table().ref(), 2 * buckets));
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      log(bucket + buckets).addAll(Collections.nCopies(log(bucket).size(), null));
+    }
+  }
+
+  private List<Integer> log(int bucket) {
+    return logs.computeIfAbsent(bucket, _ -> new ArrayList<>());
+  }
+
+  private static int bucketOf(int robot, int buckets) {
+    return Transforms.<Integer>bucket(buckets).bind(Types.IntegerType.get()).apply(robot);
+  }
+
+  private static void assertFails(ThrowingCallable call, ErrorCode code, String words) {
+    assertThatThrownBy(call)
+        .hasMessageContaining(words)
+        .isInstanceOfSatisfying(FirthException.class, e -> assertThat(e.code()).isEqualTo(code));
+  }
+}
