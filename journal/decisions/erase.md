@@ -14,7 +14,8 @@ A command that says "the last byte has left" must be right under every fault.
 | Lost flushes and compactions, imports' staged files, engines' failed commits | A listing of the table's folder. What no version reaches is read, and discarded if it has the rows. |
 | Imports' bad rows and notes of failures | All lose their text, as no condition can be tested on a row that did not parse |
 | Rescued rows | They are ordinary rows with their key |
-| Equality deletes | Named as an obstacle |
+| Equality deletes | Named as an obstacle while they are live |
+| A partition's value in other places | [Five more were found later](../bugs/erase-left-partition-values.md) |
 
 ## Choices
 

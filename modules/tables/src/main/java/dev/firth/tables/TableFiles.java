@@ -52,10 +52,11 @@ public interface TableFiles {
   CompletableFuture<List<DeleteEntry>> deletes(Version version);
 
   /**
-   * Copies those of a version's manifests that were added up to some sequence number and still list
-   * removed files, whose bounds the copies lack. Answers false if it has none.
+   * Copies some of a version's manifests without the entries of removed files, and of delete files
+   * that apply to no data file. It looks only at those up to the erasure's sequence number, and
+   * answers false if there are none.
    */
-  CompletableFuture<Boolean> dropRemovedEntries(Version version, long throughSequence);
+  CompletableFuture<Boolean> dropDeadEntries(Version version, Erased erased);
 
   /**
    * Drops files whose rows are all past a limit on their age. Answers false if one has left the

@@ -95,9 +95,9 @@ final class ErasurePass {
         .deletes(version)
         .thenCompose(
             found -> {
-              if (found.stream().anyMatch(DeleteEntry::holdsValues)) {
+              if (found.stream().anyMatch(entry -> entry.live() && entry.holdsValues())) {
                 throw new ObstacleException(
-                    "The table has equality deletes, which hold values. Have an engine rewrite its data files without them, and then its manifests");
+                    "The table has equality deletes, which hold values. Have an engine rewrite its data files without them");
               }
               deletes = found;
               return next(goOn);

@@ -51,12 +51,19 @@ final class FileEraser {
     this.source = new ParquetObject.Source(context, new MergeReads(context), new Gate(readBytes));
   }
 
-  /** Whether a file that is in no version has any of the rows. */
+  /**
+   * Whether a file that is in no version may have any of the rows. Position deletes count, since
+   * the paths in them have partitions' values.
+   */
   CompletableFuture<Boolean> holdsAny(Definition table, Listed object, ErasedRows rows) {
     return ParquetObject.open(
             source, table, context.storage().uri(object.key()), object.size(), Map.of())
-        .thenCompose(file -> rows.positionsIn(file, Long.MAX_VALUE))
-        .thenApply(positions -> !positions.isEmpty());
+        .thenCompose(
+            file ->
+                file.hasPositionDeletes()
+                    ? completedFuture(true)
+                    : rows.positionsIn(file, Long.MAX_VALUE)
+                        .thenApply(positions -> !positions.isEmpty()));
   }
 
   /** Answers with nothing if the file has none of the rows. Uploads are added to the job's keys. */

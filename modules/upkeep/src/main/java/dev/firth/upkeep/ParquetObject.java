@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.data.Record;
@@ -37,6 +38,7 @@ import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,6 +135,12 @@ final class ParquetObject {
                     source,
                     uri,
                     () -> new ParquetObject(source, table, uri, size, tail, constants)));
+  }
+
+  boolean hasPositionDeletes() {
+    return type.getFields().stream()
+        .map(Type::getId)
+        .anyMatch(id -> id != null && id.intValue() == MetadataColumns.DELETE_FILE_PATH.fieldId());
   }
 
   /** The file as compaction reads it, if Firth's own encoder wrote it. */

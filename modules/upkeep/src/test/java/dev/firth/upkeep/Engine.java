@@ -14,13 +14,16 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Table;
@@ -139,16 +142,21 @@ final class Engine implements TableOperations {
 
   /** Deletes a row with a delete file that names its position. */
   void deletePosition(DataFile file, long position) throws IOException {
+    table().newRowDelta().addDeletes(uploadDelete(file, position)).commit();
+  }
+
+  DeleteFile uploadDelete(DataFile file, long position) throws IOException {
     Table table = table();
     var writer =
-        Parquet.writeDeletes(
-                io().newOutputFile(table.location() + "/data/at-" + position + ".parquet"))
+        Parquet.writeDeletes(io().newOutputFile(file.location() + "-at-" + position + ".parquet"))
             .withSpec(table.spec())
+            .withPartition(file.partition())
+            .set(TableProperties.DELETE_PARQUET_COMPRESSION, "uncompressed")
             .<Record>buildPositionWriter();
     try (writer) {
       writer.write(PositionDelete.<Record>create().set(file.location(), position));
     }
-    table.newRowDelta().addDeletes(writer.toDeleteFile()).commit();
+    return writer.toDeleteFile();
   }
 
   /** Writes a file of many row groups, in which row n is robot n % 3's, and does not commit it. */
@@ -165,6 +173,26 @@ final class Engine implements TableOperations {
       for (int n = 0; n < rows; n++) {
         writer.write(GenericRecord.create(table.schema()).copy("robot", n % 3, "n", n));
       }
+    }
+    return writer.toDataFile();
+  }
+
+  /** Writes a file of one partition, in a table that is partitioned by its notes. */
+  DataFile uploadPartition(String note, int... numbers) throws IOException {
+    Table table = table();
+    Record row = GenericRecord.create(table.schema()).copy("robot", 0, "note", note);
+    PartitionKey partition = new PartitionKey(table.spec(), table.schema());
+    partition.partition(row);
+    String uri =
+        locationProvider().newDataLocation(table.spec(), partition, numbers[0] + ".parquet");
+    var writer =
+        Parquet.writeData(io().newOutputFile(uri))
+            .forTable(table)
+            .withPartition(partition)
+            .createWriterFunc(GenericParquetWriter::create)
+            .<Record>build();
+    try (writer) {
+      Arrays.stream(numbers).forEach(n -> writer.write(row.copy("n", n)));
     }
     return writer.toDataFile();
   }

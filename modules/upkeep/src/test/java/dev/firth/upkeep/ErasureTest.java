@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ImmutableGenericPartitionStatisticsFile;
+import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.data.parquet.GenericParquetReaders;
@@ -164,6 +166,64 @@ class ErasureTest {
 
     assertThat(engine.numbers()).isEqualTo(numbers(900, n -> n != 3 && (n < 600 || n % 3 != 1)));
     assertThat(exists(file)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPartitionsValueLeavesDeleteFilesSummariesAndStatistics(boolean sharedManifest)
+      throws IOException {
+    Engine engine = partitionedByNotes();
+    DataFile secret = engine.uploadPartition(SECRET, 0, 1);
+    DataFile plain = engine.uploadPartition("plain", 2, 3);
+    engine.table().newAppend().appendFile(secret).appendFile(plain).commit();
+    RowDelta delta = engine.table().newRowDelta().addDeletes(engine.uploadDelete(secret, 0));
+    if (sharedManifest) {
+      delta.addDeletes(engine.uploadDelete(plain, 0)).commit();
+    } else {
+      delta.commit();
+      engine.deletePosition(plain, 0);
+    }
+    node.loop.advance(GRACE_MS);
+    assertThat(holders(engine))
+        .anyMatch(key -> key.endsWith(".metadata.json"))
+        .anyMatch(key -> key.endsWith("index.json"))
+        .anyMatch(key -> key.endsWith("-at-0.parquet"));
+
+    call("PUT", "e", "{'where': ['note=" + SECRET + "']}");
+    awaitState("e", "expiring");
+    String statistics = engine.metadataFileLocation("partition-stats");
+    node.loop.await(
+        node.storage.put(node.storage.key(statistics).orElseThrow(), SECRET.getBytes(UTF_8)));
+    engine
+        .table()
+        .updatePartitionStatistics()
+        .setPartitionStatistics(
+            ImmutableGenericPartitionStatisticsFile.builder()
+                .snapshotId(engine.table().currentSnapshot().snapshotId())
+                .path(statistics)
+                .fileSizeInBytes(SECRET.length())
+                .build())
+        .commit();
+    awaitState("e", "erased");
+
+    assertThat(holders(engine)).isEmpty();
+    assertThat(engine.numbers()).containsExactly(3);
+  }
+
+  @Test
+  void anUncommittedDeleteFileIsNamedAndGoesWithForce() throws IOException {
+    Engine engine = partitionedByNotes();
+    DataFile secret = engine.uploadPartition(SECRET, 0, 1);
+    engine.table().newAppend().appendFile(secret).commit();
+    String uncommitted = engine.uploadDelete(secret, 0).location();
+
+    call("PUT", "e", "{'where': ['note=" + SECRET + "']}");
+    node.loop.advance(5 * GRACE_MS);
+    assertThat(obstacles()).contains(uncommitted);
+
+    call("PUT", "e", "{'force': true}");
+    awaitState("e", "erased");
+    assertThat(holders(engine)).isEmpty();
   }
 
   @Test
@@ -392,6 +452,24 @@ class ErasureTest {
     assertThatThrownBy(() -> call("PUT", "f", "{}")).hasMessageContaining("no erasure 'f'");
   }
 
+  /** Retention has its manifests indexed, and drops nothing, as no row has a time. */
+  private Engine partitionedByNotes() {
+    Engine engine =
+        new Engine(
+            node,
+            Map.of(
+                "write.summary.partition-limit",
+                "10",
+                "firth.large-manifest-files",
+                "1",
+                "firth.retention.column",
+                "ts",
+                "firth.retention.ms",
+                "86400000"));
+    engine.table().updateSpec().addField("note").commit();
+    return engine;
+  }
+
   /** A row of robot 1 with an even number and this note, and a row of robot 2. */
   private void writePair(String note) {
     node.write(
@@ -442,7 +520,7 @@ class ErasureTest {
     List<String> keys = new ArrayList<>();
     for (Listed object : node.loop.await(node.storage.list(""))) {
       byte[] bytes = node.store.get(object.key()).join().orElseThrow().bytes();
-      StringBuilder text = new StringBuilder(new String(bytes, ISO_8859_1));
+      StringBuilder text = new StringBuilder(object.key() + new String(bytes, ISO_8859_1));
       if (object.key().endsWith(".avro")) {
         new DataFileStream<>(new ByteArrayInputStream(bytes), new GenericDatumReader<>())
             .forEach(text::append);

@@ -1,5 +1,7 @@
 package dev.firth.tables.commit;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.firth.runtime.Futures;
 import dev.firth.tables.Definition;
 import dev.firth.tables.head.Keys;
@@ -95,6 +97,22 @@ final class ManifestCopier {
               List<String> uris = runs.stream().flatMap(List::stream).map(Manifest::uri).toList();
               return new Replacement(uris, merged, deadline);
             });
+  }
+
+  /** Copies the live files of a delete manifest, except some. Writes nothing if none is left. */
+  CompletableFuture<List<Manifest>> copyDeletes(Manifest source, Set<String> omittedUris) {
+    ManifestBuilder builder =
+        new ManifestBuilder(table.specWithItsColumns(source.specId()), snapshotId);
+    return context
+        .heads()
+        .bytes(source.uri())
+        .thenCompose(
+            file -> context.loop().background(() -> builder.keepDeletes(file, source, omittedUris)))
+        .thenCompose(
+            _ ->
+                builder.files() == 0
+                    ? completedFuture(List.of())
+                    : store(builder).thenApply(List::of));
   }
 
   private List<ManifestBuilder> fill(

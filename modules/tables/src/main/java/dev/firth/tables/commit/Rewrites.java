@@ -1,5 +1,6 @@
 package dev.firth.tables.commit;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -125,19 +126,34 @@ public final class Rewrites implements TableFiles {
     return Waves.flatMap(
         version.deleteManifests().stream().filter(m -> m.liveFiles() > 0).toList(),
         Waves.FILES,
-        m ->
-            heads.parse(
-                m.uri(), file -> context.loop().background(() -> DeleteEntry.readAll(file, m))));
+        m -> DeadDeletes.read(context, version, m));
   }
 
   @Override
-  public CompletableFuture<Boolean> dropRemovedEntries(Version version, long throughSequence) {
+  public CompletableFuture<Boolean> dropDeadEntries(Version version, Erased erased) {
     List<Manifest> stale =
-        Stream.concat(
-                version.manifests().stream(),
-                version.deleteManifests().stream().filter(m -> m.liveFiles() == 0))
-            .filter(m -> m.sequence() <= throughSequence && m.deleted().files() > 0)
+        version.manifests().stream()
+            .filter(m -> m.sequence() <= erased.sequence() && m.deleted().files() > 0)
             .toList();
+    return new DeadDeletes(context, version)
+        .find(erased.sequence())
+        .thenCompose(
+            dead ->
+                stale.isEmpty() && dead.isEmpty()
+                    ? completedFuture(false)
+                    : heads
+                        .read(version.table().ref().name())
+                        .thenCompose(
+                            stored ->
+                                copyLiveEntries(
+                                        version, copier(version, stored.head()), stale, dead)
+                                    .thenCompose(
+                                        copies ->
+                                            replace(version, stored.head(), copies, erased))));
+  }
+
+  private CompletableFuture<Replacement> copyLiveEntries(
+      Version version, ManifestCopier copier, List<Manifest> stale, Map<String, Set<String>> dead) {
     // Any new version leaves out the manifests that have no live file.
     List<List<Manifest>> runs =
         stale.stream()
@@ -145,11 +161,22 @@ public final class Rewrites implements TableFiles {
             .limit(COPIES_PER_COMMIT)
             .map(List::of)
             .toList();
-    return stale.isEmpty()
-        ? completedFuture(false)
-        : heads
-            .read(version.table().ref().name())
-            .thenCompose(stored -> copy(version, stored.head(), runs));
+    List<Manifest> deletes =
+        version.deleteManifests().stream()
+            .filter(m -> dead.containsKey(m.uri()))
+            .limit(COPIES_PER_COMMIT)
+            .toList();
+    return copier
+        .merge(runs)
+        .thenCombine(
+            Waves.flatMap(
+                deletes, 1, m -> copier.copyDeletes(m, requireNonNull(dead.get(m.uri())))),
+            (data, copies) ->
+                new Replacement(
+                    Stream.concat(data.removed().stream(), deletes.stream().map(Manifest::uri))
+                        .toList(),
+                    Stream.concat(data.added().stream(), copies.stream()).toList(),
+                    data.deadline()));
   }
 
   private CompletableFuture<Boolean> commitOrDiscard(Rewrite rewrite) {
@@ -196,25 +223,22 @@ public final class Rewrites implements TableFiles {
 
   private CompletableFuture<Boolean> merge(Version version, Head head) {
     List<List<Manifest>> runs = Merger.choose(version.manifests());
-    return runs.isEmpty() ? completedFuture(false) : copy(version, head, runs);
+    return runs.isEmpty()
+        ? completedFuture(false)
+        : copier(version, head)
+            .merge(runs)
+            .thenCompose(merged -> replace(version, head, merged, null));
   }
 
-  private CompletableFuture<Boolean> copy(Version version, Head head, List<List<Manifest>> runs) {
+  /** Commits manifests that change no row. */
+  private CompletableFuture<Boolean> replace(
+      Version version, Head head, Replacement copies, @Nullable Erased erased) {
     TableRef table = version.table().ref();
-    return copier(version, head)
-        .merge(runs)
-        .thenApply(
-            merged ->
-                new Change.Rewrite(
-                    Change.Once.after(head, context.loop()),
-                    table.uuid(),
-                    merged,
-                    0,
-                    0,
-                    Long.MAX_VALUE,
-                    null,
-                    null))
-        .thenCompose(change -> commits.submit(table.name(), change))
+    Change.Once once = Change.Once.after(head, context.loop());
+    return commits
+        .submit(
+            table.name(),
+            new Change.Rewrite(once, table.uuid(), copies, 0, 0, Long.MAX_VALUE, null, erased))
         .thenApply(_ -> true);
   }
 

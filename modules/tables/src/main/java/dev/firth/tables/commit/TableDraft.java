@@ -76,6 +76,9 @@ final class TableDraft {
   private final Map<String, ErasureMark> erasures = new TreeMap<>();
   private boolean mustCheckpoint;
 
+  /** The metadata log then starts again, since its files have the erased versions' summaries. */
+  private boolean historyErased;
+
   /** No snapshot can follow in the same batch, as the table must be mended first. */
   private boolean revivedOldEntries;
 
@@ -253,7 +256,9 @@ final class TableDraft {
     String operation =
         drops
             ? DataOperations.DELETE
-            : erased == null ? DataOperations.REPLACE : DataOperations.OVERWRITE;
+            : erased == null || rewrite.removedBytes() == 0
+                ? DataOperations.REPLACE
+                : DataOperations.OVERWRITE;
     if (erased != null) {
       long files = replacement.added().stream().mapToLong(m -> m.deleted().files()).sum();
       erasures.computeIfPresent(erased.id(), (_, mark) -> mark.plus(erased.rows(), files));
@@ -297,6 +302,7 @@ final class TableDraft {
         || !(erase.force() || cut.losses().isEmpty())) {
       throw new FirthException(ErrorCode.CONFLICT, "The history changed during the erasure");
     }
+    historyErased = true;
     replaceMetadata(before, after.get());
   }
 
@@ -513,7 +519,8 @@ final class TableDraft {
     if (stored != null) {
       previous.add(new Metadata.Previous(storedCheckpointMs, uploads.root() + stored.checkpoint()));
     }
-    int skipped = Math.max(0, previous.size() - Expiry.previousFiles(definition.properties()));
+    int kept = historyErased ? 0 : Expiry.previousFiles(definition.properties());
+    int skipped = Math.max(0, previous.size() - kept);
     checkpoint =
         checkpoint.withLogs(
             checkpoint.updatedMs(), checkpoint.log(), previous.stream().skip(skipped).toList());

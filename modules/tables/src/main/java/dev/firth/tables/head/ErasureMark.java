@@ -6,7 +6,8 @@ package dev.firth.tables.head;
  * @param rows how many rows it has removed
  * @param files from how many files
  * @param rollbacks how often the main branch has gone back, which may have brought rows back
- * @param fences rises before uncommitted files are discarded, so that none of them is committed
+ * @param fences rises with a rollback, and before uncommitted files are discarded. Nothing that the
+ *     erasure prepared earlier is then committed.
  */
 public record ErasureMark(long rows, long files, long rollbacks, long fences) {
   public static final ErasureMark NEW = new ErasureMark(0, 0, 0, 0);
@@ -19,7 +20,7 @@ public record ErasureMark(long rows, long files, long rollbacks, long fences) {
   }
 
   public ErasureMark rolledBack() {
-    return new ErasureMark(rows, files, rollbacks + 1, fences);
+    return new ErasureMark(rows, files, rollbacks + 1, fences + 1);
   }
 
   public ErasureMark fenced() {

@@ -58,10 +58,14 @@ public final class ManifestIndex {
     this.loop = loop;
     this.storage = storage;
     this.heads = heads;
-    this.key = table.prefix() + NAME;
+    this.key = key(table);
     this.dataPrefix = storage.uri(table.dataPrefix());
     this.age = UpkeepRules.maxAge(table.properties(), table.schema()).orElse(null);
     this.largeFiles = UpkeepRules.largeManifestFiles(table.properties());
+  }
+
+  public static String key(Definition table) {
+    return table.prefix() + NAME;
   }
 
   /** Whether a manifest is worth keeping on the store. A table has few that are not. */

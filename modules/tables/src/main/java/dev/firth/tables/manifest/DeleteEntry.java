@@ -9,21 +9,18 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.MetadataColumns;
-import org.apache.iceberg.Schema;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Comparators;
-import org.apache.iceberg.types.Types;
-import org.apache.iceberg.types.Types.NestedField;
-import org.apache.iceberg.types.Types.StructType;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An entry in a manifest of delete files.
  *
  * @param holdsValues whether the file has values of the table's columns, and not only positions
+ * @param partition as a path, such as {@code robot=17}; empty if it has none
  * @param firstPath a lower bound on the data files that it names, if known
  * @param lastPath an upper bound
  */
@@ -33,46 +30,39 @@ public record DeleteEntry(
     long sequence,
     boolean live,
     boolean holdsValues,
+    String partition,
     @Nullable String firstPath,
     @Nullable String lastPath) {
-  private static final Schema FIELDS =
-      new Schema(
-          NestedField.required(0, "status", Types.IntegerType.get()),
-          NestedField.optional(3, "sequence_number", Types.LongType.get()),
-          NestedField.required(
-              2,
-              "data_file",
-              StructType.of(
-                  DataFile.CONTENT,
-                  DataFile.FILE_PATH,
-                  DataFile.FILE_SIZE,
-                  DataFile.COLUMN_SIZES,
-                  DataFile.LOWER_BOUNDS,
-                  DataFile.UPPER_BOUNDS)));
   private static final int PATH_ID = MetadataColumns.DELETE_FILE_PATH.fieldId();
   private static final Set<Integer> POSITION_IDS =
       Set.of(PATH_ID, MetadataColumns.DELETE_FILE_POS.fieldId());
 
-  public static List<DeleteEntry> readAll(byte[] file, Manifest manifest) {
+  public static List<DeleteEntry> readAll(byte[] file, Manifest manifest, PartitionSpec spec) {
     List<DeleteEntry> entries = new ArrayList<>();
     AvroFile.read(
         file,
-        FIELDS,
+        EntryFormat.of(spec).schema(),
         entry -> {
-          StructLike data = entry.get(2, StructLike.class);
-          Map<?, ?> columns = data.get(3, Map.class);
+          StructLike data = entry.get(4, StructLike.class);
+          Map<?, ?> columns = data.get(6, Map.class);
           entries.add(
               new DeleteEntry(
                   data.get(1, String.class),
-                  data.get(2, Long.class),
-                  requireNonNullElse(entry.get(1, Long.class), manifest.sequence()),
+                  data.get(5, Long.class),
+                  requireNonNullElse(entry.get(2, Long.class), manifest.sequence()),
                   entry.get(0, Integer.class) != EntryFormat.DELETED,
                   data.get(0, Integer.class) != FileContent.POSITION_DELETES.id()
                       || (columns != null && !POSITION_IDS.containsAll(columns.keySet())),
-                  path(data.get(4, Map.class)),
-                  path(data.get(5, Map.class))));
+                  partition(spec, data.get(3, StructLike.class)),
+                  path(data.get(10, Map.class)),
+                  path(data.get(11, Map.class))));
         });
     return entries;
+  }
+
+  /** A file's partition, as {@link #partition()} gives it. */
+  public static String partition(PartitionSpec spec, StructLike values) {
+    return spec.isPartitioned() ? spec.partitionToPath(values) : "";
   }
 
   /** False only if it deletes no position in that data file. */

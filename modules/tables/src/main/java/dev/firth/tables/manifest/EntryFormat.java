@@ -238,7 +238,7 @@ public final class EntryFormat {
     }
   }
 
-  private static boolean isLive(StructLike entry) {
+  static boolean isLive(StructLike entry) {
     return entry.get(0, Integer.class) != DELETED;
   }
 

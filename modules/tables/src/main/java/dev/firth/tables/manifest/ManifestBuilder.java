@@ -1,22 +1,26 @@
 package dev.firth.tables.manifest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.firth.runtime.Json;
 import dev.firth.tables.manifest.Manifest.Count;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Type.TypeID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds a manifest of data files in memory.
+ * Builds a manifest in memory.
  *
  * <p>Entries name their snapshots. Iceberg lets an entry inherit that, but PyIceberg 0.11 then
  * overwrites the entry's status, and reads deleted files as live. So only {@link #addInheriting}
@@ -35,6 +39,7 @@ public final class ManifestBuilder {
   private Count added = Count.NONE;
   private Count existing = Count.NONE;
   private Count deleted = Count.NONE;
+  private boolean deletes;
   private long minSequence = Long.MAX_VALUE;
 
   /** A finished manifest, yet to be uploaded. */
@@ -106,14 +111,43 @@ public final class ManifestBuilder {
     deleted = deleted.plus(new Count(1, entry.file().recordCount()));
   }
 
+  /** Keeps the live files of a delete manifest, except some. No data file may be added. */
+  public ManifestBuilder keepDeletes(byte[] file, Manifest from, Set<String> omittedUris) {
+    deletes = true;
+    AvroFile.read(
+        file,
+        format.schema(),
+        entry -> {
+          StructLike data = entry.get(4, StructLike.class);
+          if (!EntryFormat.isLive(entry) || omittedUris.contains(data.get(1, String.class))) {
+            return;
+          }
+          long sequence = requireNonNullElse(entry.get(2, Long.class), from.sequence());
+          records.add(
+              1,
+              EntryFormat.encode(
+                  EntryFormat.EXISTING,
+                  requireNonNullElse(entry.get(1, Long.class), from.snapshotId()),
+                  sequence,
+                  requireNonNullElse(entry.get(3, Long.class), from.sequence()),
+                  AvroFile.encode(out -> format.writer().write(data, out))));
+          ranges.add(data.get(3, StructLike.class));
+          existing = existing.plus(new Count(1, data.get(4, Long.class)));
+          minSequence = Math.min(minSequence, sequence);
+        });
+    return this;
+  }
+
   public Built build(String uri) {
-    byte[] file = AvroFile.write(uri, format.avroSchema(), HEADERS.get(spec), records);
+    Map<String, String> header = new HashMap<>(HEADERS.get(spec));
+    header.put("content", deletes ? "deletes" : "data");
+    byte[] file = AvroFile.write(uri, format.avroSchema(), header, records);
     Manifest manifest =
         new Manifest(
             uri,
             file.length,
             spec.specId(),
-            false,
+            deletes,
             Manifest.UNASSIGNED,
             minSequence == Long.MAX_VALUE ? Manifest.UNASSIGNED : minSequence,
             snapshotId,
@@ -145,7 +179,6 @@ public final class ManifestBuilder {
         "schema-id", Integer.toString(spec.schema().schemaId()),
         "partition-spec", Json.read(json, JsonNode.class).required("fields").toString(),
         "partition-spec-id", Integer.toString(spec.specId()),
-        "format-version", "2",
-        "content", "data");
+        "format-version", "2");
   }
 }

@@ -64,10 +64,13 @@ public final class HistoryCut {
     return losses;
   }
 
-  /** The oldest snapshot of the result still needs a root, if it had a parent. */
+  /**
+   * The oldest snapshot of the result still needs a root, if it had a parent. All partition
+   * statistics go, since engines carry an emptied partition's line over from one to the next.
+   */
   public Metadata apply() {
     return new Metadata(
-            history.rest(),
+            history.rest().deepCopy().without("partition-statistics"),
             history.sequence(),
             history.updatedMs(),
             history.refs().deepCopy().remove(lostRefs()),
