@@ -30,6 +30,9 @@ import java.util.concurrent.CompletableFuture;
 public final class Tables {
   private static final long FORGET_EVERY_MS = 10_000;
 
+  /** With less, followers would open files one at a time. Only simulated nodes have so little. */
+  private static final long LEAST_REPLAY_BYTES = 16 << 20;
+
   private final Context context;
   private final Commits commits;
   private final RestCatalog catalog;
@@ -82,7 +85,7 @@ public final class Tables {
     files = new Rewrites(context, commits);
     streams = new Streams(context, commits, pauses, new RowSearch(loop, storage, files));
     imports = new ImportHeads(context, commits);
-    replay = new Replay(loop, storage, heads, memoryBytes, graceMs);
+    replay = new Replay(loop, storage, heads, Math.max(memoryBytes, LEAST_REPLAY_BYTES), graceMs);
     damageNews = new DamageNews(context, peers);
     collector = new Collector(context, commits, thinner, mender, graceMs);
   }
