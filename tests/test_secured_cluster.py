@@ -3,12 +3,15 @@
 import json
 import shutil
 import subprocess
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import pyarrow as pa
 import pytest
+from confluent_kafka import Producer
 from pyarrow import flight
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import ForbiddenError
@@ -145,3 +148,22 @@ def test_the_python_client_uses_tls_and_its_token(secured: Secured) -> None:
         assert refusal.value.code == "forbidden"
     with pytest.raises(firth.FirthError, match="CERTIFICATE_VERIFY_FAILED"):
         firth.Client(secured.cluster.url).writer("depot.events")
+
+
+def test_librdkafka_logs_in_by_either_mechanism(secured: Secured) -> None:
+    admin = secured.catalog("admin")
+    admin.create_namespace("topics")
+    admin.create_table("topics.events", SCHEMA, properties={"firth.bucket-key": "robot"})
+    token = secured.token("read")
+    over_tls = {
+        "bootstrap.servers": secured.cluster.nodes[0].kafka,
+        "security.protocol": "SASL_SSL",
+        "ssl.ca.location": secured.certificate,
+        "enable.metrics.push": False,
+    }
+    logins: list[dict[str, Any]] = [
+        {"sasl.mechanism": "PLAIN", "sasl.username": "token", "sasl.password": token},
+        {"sasl.mechanism": "OAUTHBEARER", "oauth_cb": lambda _: (token, time.time() + 600)},
+    ]
+    for login in logins:
+        assert "topics.events" in Producer(over_tls | login).list_topics(timeout=60).topics

@@ -213,7 +213,7 @@ public final class Cluster implements Writes, Owners {
   }
 
   /** Each bucket's owner, if it has one. Unlike {@link #buckets}, this assigns none. */
-  public CompletableFuture<List<Optional<Member>>> owners(TableName name) {
+  public CompletableFuture<TableOwners> owners(TableName name) {
     return lookUp(name).thenCompose(table -> serving().atlas.owners(table));
   }
 

@@ -1,12 +1,17 @@
 package dev.firth.kafka;
 
+import dev.firth.kafka.fetch.FetchApi;
+import dev.firth.kafka.fetch.ListOffsetsApi;
 import dev.firth.kafka.metadata.Brokers;
+import dev.firth.kafka.metadata.ConfigsApi;
 import dev.firth.kafka.metadata.MetadataApi;
+import dev.firth.kafka.metadata.Redirects;
 import dev.firth.kafka.net.Api;
 import dev.firth.kafka.net.KafkaPort;
 import dev.firth.runtime.Futures;
 import dev.firth.server.Listener;
 import dev.firth.server.NodeServices;
+import dev.firth.server.net.BodyBudget;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -16,14 +21,18 @@ import java.util.List;
 public record KafkaListener(InetSocketAddress address) implements Listener {
   @Override
   public void listen(NodeServices services) throws IOException {
-    List<Api<?>> apis = Futures.callOn(services.loop(), () -> apis(services)).join();
-    new KafkaPort(services, apis).listen(address);
+    BodyBudget answers = new BodyBudget(services.bodies().limit(), services.loop()::nowMs);
+    List<Api<?>> apis = Futures.callOn(services.loop(), () -> apis(services, answers)).join();
+    new KafkaPort(services, apis, answers).listen(address);
   }
 
   /** Runs on the loop. */
-  private static List<Api<?>> apis(NodeServices services) {
+  private static List<Api<?>> apis(NodeServices services, BodyBudget answers) {
     Brokers brokers = new Brokers(services);
     List<Api<?>> apis = new ArrayList<>();
+    apis.add(new FetchApi(services, new Redirects(services, brokers), answers).api());
+    apis.add(new ListOffsetsApi(services).api());
+    apis.add(new ConfigsApi(services).api());
     apis.addAll(new MetadataApi(services, brokers).apis());
     return apis;
   }

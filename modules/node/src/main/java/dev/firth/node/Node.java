@@ -4,6 +4,7 @@ import dev.firth.cluster.BucketMap;
 import dev.firth.cluster.Cluster;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.NodeStatus;
+import dev.firth.cluster.TableOwners;
 import dev.firth.cluster.Writes;
 import dev.firth.cluster.follow.BucketReader;
 import dev.firth.cluster.membership.ClusterIdentity;
@@ -27,7 +28,6 @@ import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -146,7 +146,7 @@ public final class Node {
   }
 
   /** See {@link Cluster#owners}. */
-  public CompletableFuture<List<Optional<Member>>> owners(TableName table) {
+  public CompletableFuture<TableOwners> owners(TableName table) {
     return cluster.owners(table);
   }
 

@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.DateTimeUtil;
 
@@ -185,7 +186,7 @@ public final class JsonRowWriter {
   }
 
   /** A key is spelled as its JSON value is, without quotes. */
-  private static String keyText(Field key, ByteBuffer rows, int at) throws IOException {
+  public static String keyText(Field key, ByteBuffer rows, int at) throws IOException {
     if (key.type instanceof Types.StringType) {
       return (String) RowBytes.value(key, rows, at);
     }

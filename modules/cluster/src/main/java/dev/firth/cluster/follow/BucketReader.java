@@ -5,6 +5,7 @@ import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -34,6 +35,11 @@ public interface BucketReader {
    */
   CompletableFuture<BucketPage> read(
       TableRef table, int bucket, long offset, int maxBytes, long waitMs);
+
+  /**
+   * The HTTP address of the other node that last served the bucket to this one, if there is one.
+   */
+  Optional<String> ownerUrl(TableRef table, int bucket);
 
   /** The lowest offset that can be read. */
   CompletableFuture<Long> earliest(TableRef table, int bucket);

@@ -7,6 +7,7 @@ import dev.firth.cluster.directory.Directory;
 import dev.firth.runtime.Futures;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -45,6 +46,10 @@ final class BucketRoute {
   /** Takes in the committed offset of a head that has just been read. A restore may lower it. */
   void filesEndAt(long committed) {
     filesBelow = Math.min(filesBelow, committed);
+  }
+
+  Optional<String> remoteOwnerUrl() {
+    return owner instanceof RemoteOwner remote ? Optional.of(remote.url()) : Optional.empty();
   }
 
   /** The end that the owner last told of. */

@@ -110,6 +110,12 @@ public final class LogReader implements BucketReader {
     return offset(table, bucket, _ -> committed.offsetAt(table, bucket, timeMs));
   }
 
+  @Override
+  public Optional<String> ownerUrl(TableRef table, int bucket) {
+    return Optional.ofNullable(routes.get(new BucketLoad.Key(table, bucket)))
+        .flatMap(BucketRoute::remoteOwnerUrl);
+  }
+
   private record Read(
       BucketRoute route, long offset, int maxBytes, long untilMs, BooleanSupplier abandoned) {
     TableRef table() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.firth.cluster.BucketMap;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.TableOwners;
 import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.cluster.directory.Directory;
 import dev.firth.runtime.Futures;
@@ -44,11 +45,12 @@ public final class Atlas {
   }
 
   /** Every bucket's owner, if it has one. */
-  public CompletableFuture<List<Optional<Member>>> owners(StreamTable table) {
+  public CompletableFuture<TableOwners> owners(StreamTable table) {
     return cached(peeks, table, bucket -> directory.peek(table.ref(), bucket))
         .thenApply(
             reads ->
-                reads.stream().map(read -> Optional.ofNullable(read.record().owner())).toList());
+                reads.stream().map(read -> Optional.ofNullable(read.record().owner())).toList())
+        .thenApply(owners -> new TableOwners(table.ref(), owners));
   }
 
   private CompletableFuture<List<BucketRecords.Read>> cached(

@@ -1,26 +1,35 @@
 package dev.firth.kafka.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.firth.cluster.Member;
+import dev.firth.cluster.TableOwners;
 import dev.firth.kafka.net.Api;
 import dev.firth.kafka.net.Call;
+import dev.firth.kafka.net.RequestLimits;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.server.NodeServices;
 import dev.firth.server.auth.Caller;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -44,13 +53,14 @@ public final class MetadataApi {
   private final NodeServices services;
   private final Brokers brokers;
   private final String clusterId;
+  private final TopicIds ids;
 
   public MetadataApi(NodeServices services, Brokers brokers) {
     this.services = services;
     this.brokers = brokers;
     UUID ofStore = UUID.nameUUIDFromBytes(services.node().storage().uri("").getBytes(UTF_8));
-    clusterId =
-        new Uuid(ofStore.getMostSignificantBits(), ofStore.getLeastSignificantBits()).toString();
+    clusterId = TopicIds.of(ofStore).toString();
+    ids = new TopicIds(services.loop(), services.node());
   }
 
   public List<Api<?>> apis() {
@@ -59,7 +69,7 @@ public final class MetadataApi {
         new Api<>(
             ApiKeys.METADATA,
             0,
-            9,
+            12,
             MetadataRequestData.class,
             (request, call) -> Futures.enter(loop::admit, () -> metadata(request, call))),
         new Api<>(
@@ -92,6 +102,9 @@ public final class MetadataApi {
    */
   private CompletableFuture<MetadataResponseData> metadata(MetadataRequestData request, Call call) {
     boolean all = request.topics() == null || (call.version() == 0 && request.topics().isEmpty());
+    if (!all) {
+      RequestLimits.check(request.topics(), _ -> List.of());
+    }
     Set<Broker> leaders = new HashSet<>();
     Gate lookups = new Gate(LOOKUPS_AT_ONCE);
     return services
@@ -101,12 +114,11 @@ public final class MetadataApi {
             _ ->
                 all
                     ? visibleTables(call.caller())
-                    : completedFuture(
-                        request.topics().stream().map(topic -> topic.name()).distinct().toList()))
+                    : completedFuture(request.topics().stream().distinct().toList()))
         .thenCompose(
-            names ->
+            asked ->
                 Futures.map(
-                    names, name -> lookups.run(1, () -> describe(name, call.caller(), leaders))))
+                    asked, topic -> lookups.run(1, () -> describe(topic, call.caller(), leaders))))
         .thenApply(
             topics -> {
               MetadataResponseData answer = withBrokers(leaders);
@@ -119,11 +131,16 @@ public final class MetadataApi {
             });
   }
 
-  private CompletableFuture<List<String>> visibleTables(Caller caller) {
+  private CompletableFuture<List<MetadataRequestTopic>> visibleTables(Caller caller) {
     return services
         .node()
         .tables()
-        .thenApply(names -> names.stream().filter(caller::knows).map(TableName::toString).toList());
+        .thenApply(
+            names ->
+                names.stream()
+                    .filter(caller::knows)
+                    .map(name -> new MetadataRequestTopic().setName(name.toString()))
+                    .toList());
   }
 
   /** A leader is listed even if it has been found unwell since it was chosen. */
@@ -144,39 +161,63 @@ public final class MetadataApi {
   }
 
   private CompletableFuture<MetadataResponseTopic> describe(
-      String name, Caller caller, Set<Broker> leaders) {
+      MetadataRequestTopic asked, Caller caller, Set<Broker> leaders) {
+    boolean byId = !asked.topicId().equals(Uuid.ZERO_UUID);
     var owners =
         Futures.done()
             .thenCompose(
-                _ -> {
-                  TableName table = TableName.parse(name);
-                  caller.requireAny(table);
-                  return services.node().owners(table);
-                });
-    MetadataResponseTopic topic = new MetadataResponseTopic().setName(name);
+                _ ->
+                    byId
+                        ? owners(asked.topicId(), caller)
+                        : owners(TableName.parse(requireNonNullElse(asked.name(), "")), caller));
     return Futures.within(services.loop(), LOOKUP_MS, "Looking up a table", owners)
+        .thenApply(found -> topic(found, leaders))
+        .exceptionally(
+            failure -> {
+              Errors error = TopicErrors.of(failure, Errors.LEADER_NOT_AVAILABLE);
+              boolean unknownId = byId && error == Errors.UNKNOWN_TOPIC_OR_PARTITION;
+              return new MetadataResponseTopic()
+                  .setName(asked.name())
+                  .setTopicId(asked.topicId())
+                  .setErrorCode((unknownId ? Errors.UNKNOWN_TOPIC_ID : error).code());
+            });
+  }
+
+  private CompletableFuture<TableOwners> owners(TableName table, Caller caller) {
+    caller.requireAny(table);
+    return services.node().owners(table);
+  }
+
+  private CompletableFuture<TableOwners> owners(Uuid id, Caller caller) {
+    Supplier<FirthException> unknown =
+        () -> new FirthException(ErrorCode.NOT_FOUND, "No table has the topic ID " + id);
+    return ids.find(id)
+        .thenCompose(name -> owners(name.orElseThrow(unknown), caller))
         .thenApply(
             found -> {
-              for (int bucket = 0; bucket < found.size(); bucket++) {
-                Broker leader =
-                    found
-                        .get(bucket)
-                        .flatMap(owner -> brokers.of(owner.url()))
-                        .orElseGet(() -> standIn(name));
-                leaders.add(leader);
-                topic
-                    .partitions()
-                    .add(
-                        new MetadataResponsePartition()
-                            .setPartitionIndex(bucket)
-                            .setLeaderId(leader.id())
-                            .setReplicaNodes(List.of(leader.id()))
-                            .setIsrNodes(List.of(leader.id())));
+              if (!ids.learn(found.table()).equals(id)) {
+                throw unknown.get();
               }
-              return topic;
-            })
-        .exceptionally(
-            error -> topic.setErrorCode(TopicErrors.of(error, Errors.LEADER_NOT_AVAILABLE).code()));
+              return found;
+            });
+  }
+
+  private MetadataResponseTopic topic(TableOwners owners, Set<Broker> leaders) {
+    String name = owners.table().name().toString();
+    var topic = new MetadataResponseTopic().setName(name).setTopicId(ids.learn(owners.table()));
+    for (Optional<Member> owner : owners.byBucket()) {
+      Broker leader = owner.map(Member::url).flatMap(brokers::of).orElseGet(() -> standIn(name));
+      leaders.add(leader);
+      topic
+          .partitions()
+          .add(
+              new MetadataResponsePartition()
+                  .setPartitionIndex(topic.partitions().size())
+                  .setLeaderId(leader.id())
+                  .setReplicaNodes(List.of(leader.id()))
+                  .setIsrNodes(List.of(leader.id())));
+    }
+    return topic;
   }
 
   /** Leads the buckets whose owner is missing, unwell or without a Kafka port, by forwarding. */

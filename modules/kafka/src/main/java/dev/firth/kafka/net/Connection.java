@@ -4,6 +4,7 @@ import dev.firth.server.auth.Caller;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
 import dev.firth.server.net.Refusals;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
@@ -40,23 +42,32 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private record Exchange(
       RequestHeader header,
       int bytes,
-      BodyBudget.Claim memory,
+      Call call,
       boolean wantsAnswer,
-      CompletableFuture<? extends ApiMessage> answer) {}
+      CompletableFuture<? extends ApiMessage> answer) {
+    void release() {
+      call.memory().release();
+      call.answerMemory().release();
+    }
+  }
 
   private final Channel channel;
   private final Apis apis;
   private final Session session;
   private final FrameReader frames;
   private final BodyBudget budget;
+  private final BodyBudget answers;
+  private final Traffic traffic;
   private final Queue<Exchange> unanswered = new ArrayDeque<>();
   private long unansweredBytes;
   private boolean advancing;
 
-  Connection(Channel channel, Apis apis, BodyBudget budget) {
+  Connection(Channel channel, Apis apis, BodyBudget budget, BodyBudget answers, Traffic traffic) {
     this.channel = channel;
     this.apis = apis;
     this.budget = budget;
+    this.answers = answers;
+    this.traffic = traffic;
     Runnable closer = Refusals.closer(channel);
     frames = new FrameReader(() -> budget.openFor(closer));
     session = new Session(channel, this::advance);
@@ -89,7 +100,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void handlerRemoved(ChannelHandlerContext context) {
     frames.close();
     for (Exchange exchange : unanswered) {
-      var _ = exchange.answer().whenComplete((_, _) -> exchange.memory().release());
+      var _ = exchange.answer().whenComplete((_, _) -> exchange.release());
     }
     unanswered.clear();
   }
@@ -111,10 +122,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
       frames.reading(reading);
       channel.config().setAutoRead(reading);
     } catch (RuntimeException e) {
+      FirthException refusal = Refusals.of(e);
+      traffic.refused(refusal.code());
       LOG.info(
-          "Closing the Kafka connection from {}: {}",
-          session.clientHost(),
-          Refusals.of(e).getMessage());
+          "Closing the Kafka connection from {}: {}", session.clientHost(), refusal.getMessage());
       var _ = channel.flush().close();
     } finally {
       advancing = false;
@@ -151,29 +162,38 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!caller.equals(Caller.NOBODY)) {
       Connections.used(channel);
     }
-    Call call = new Call(header.apiVersion(), header.clientId(), caller, session, frame.memory());
+    Call call =
+        new Call(
+            header.apiVersion(),
+            header.clientId(),
+            caller,
+            session,
+            frame.memory(),
+            answers.open());
+    traffic.requested(header.apiKey());
     boolean wantsAnswer =
         !(request.body() instanceof ProduceRequestData produce && produce.acks() == 0);
     return new Exchange(
-        header, bytes, frame.memory(), wantsAnswer, request.api().handle(request.body(), call));
+        header, bytes, call, wantsAnswer, request.api().handle(request.body(), call));
   }
 
   private void sendAnswers() {
     while (unanswered.peek() instanceof Exchange exchange && exchange.answer().isDone()) {
       unanswered.remove();
       unansweredBytes -= exchange.bytes();
-      exchange.memory().release();
+      exchange.release();
       ApiMessage answer = exchange.answer().join();
       if (exchange.wantsAnswer()) {
-        send(encode(exchange.header(), answer));
+        send(exchange.header().apiKey(), encode(exchange.header(), answer));
       }
     }
     channel.flush();
   }
 
-  private void send(ByteBuf frame) {
+  private void send(ApiKeys api, ByteBuf frame) {
     int bytes = frame.readableBytes();
-    BodyBudget.Claim unsent = budget.openFor(Refusals.closer(channel));
+    traffic.answered(api, bytes);
+    BodyBudget.Claim unsent = answers.openFor(Refusals.closer(channel));
     unsent.force(bytes);
     var _ = channel.write(frame).addListener(_ -> unsent.release());
   }

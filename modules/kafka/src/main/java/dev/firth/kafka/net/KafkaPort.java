@@ -1,6 +1,7 @@
 package dev.firth.kafka.net;
 
 import dev.firth.server.NodeServices;
+import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.ListeningSocket;
 import dev.firth.server.net.Tls;
 import io.netty.channel.ChannelInitializer;
@@ -19,10 +20,14 @@ public final class KafkaPort extends ChannelInitializer<SocketChannel> {
 
   private final NodeServices services;
   private final Apis apis;
+  private final BodyBudget answers;
+  private final Traffic traffic = new Traffic();
 
-  public KafkaPort(NodeServices services, List<Api<?>> apis) {
+  public KafkaPort(NodeServices services, List<Api<?>> apis, BodyBudget answers) {
     this.services = services;
-    this.apis = new Apis(apis, new Sasl(services.gate()));
+    this.apis = new Apis(apis, new Sasl(services.gate(), traffic));
+    this.answers = answers;
+    traffic.showIn(services.metrics());
   }
 
   public void listen(InetSocketAddress address) throws IOException {
@@ -40,6 +45,7 @@ public final class KafkaPort extends ChannelInitializer<SocketChannel> {
     channel
         .pipeline()
         .addLast(
-            new IdleStateHandler(0, 0, IDLE_S), new Connection(channel, apis, services.bodies()));
+            new IdleStateHandler(0, 0, IDLE_S),
+            new Connection(channel, apis, services.bodies(), answers, traffic));
   }
 }

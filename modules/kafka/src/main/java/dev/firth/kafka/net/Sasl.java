@@ -43,9 +43,11 @@ final class Sasl {
   }
 
   private final Gate gate;
+  private final Traffic traffic;
 
-  Sasl(Gate gate) {
+  Sasl(Gate gate, Traffic traffic) {
     this.gate = gate;
+    this.traffic = traffic;
   }
 
   List<Api<?>> apis() {
@@ -116,6 +118,7 @@ final class Sasl {
           .setSessionLifetimeMs(
               caller.expiresAtMs() == Caller.NEVER ? 0 : Math.min(leftMs, Integer.MAX_VALUE));
     } catch (FirthException e) {
+      traffic.refused(e.code());
       return refusal(Errors.SASL_AUTHENTICATION_FAILED, e.getMessage());
     }
   }

@@ -24,10 +24,14 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
@@ -42,6 +46,7 @@ public final class Metrics {
   private final Intake intake;
   private final Connections connections;
   private final StoreMeter store;
+  private final List<Consumer<Exposition>> added = new CopyOnWriteArrayList<>();
 
   public Metrics(
       Loop loop,
@@ -56,6 +61,16 @@ public final class Metrics {
     this.intake = intake;
     this.connections = connections;
     this.store = store;
+  }
+
+  /** Shows another module's counts, each with its key as the value of one label. */
+  public void addCounter(String name, String help, String label, Map<String, LongAdder> counts) {
+    added.add(
+        out -> {
+          Map<Labels, Long> values = new HashMap<>();
+          counts.forEach((key, count) -> values.put(Labels.of(label, key), count.sum()));
+          out.counter(name, help, values);
+        });
   }
 
   /** Reads the node's state on its loop, and writes the text on {@code io}. */
@@ -73,6 +88,7 @@ public final class Metrics {
     addTables(out, status);
     addStore(out, status);
     addSecurity(out);
+    added.forEach(counter -> counter.accept(out));
     return new ApiResponse(
         200,
         Map.of("content-type", PrometheusTextFormatWriter.CONTENT_TYPE),

@@ -1,0 +1,185 @@
+package dev.firth.kafka.fetch;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.follow.BucketReader;
+import dev.firth.kafka.metadata.Redirects;
+import dev.firth.kafka.net.Api;
+import dev.firth.kafka.net.Call;
+import dev.firth.kafka.net.RequestLimits;
+import dev.firth.kafka.net.Session;
+import dev.firth.node.Node;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.runtime.api.Access.Scope;
+import dev.firth.server.NodeServices;
+import dev.firth.server.auth.Caller;
+import dev.firth.server.net.BodyBudget;
+import dev.firth.tables.BucketPage;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/**
+ * Answers Fetch. It declines fetch sessions. Both isolation levels get the same rows, since a log
+ * shows only what is decided.
+ */
+public final class FetchApi {
+  /** The most records in an answer, unless its first one is larger. */
+  private static final int MAX_ANSWER_BYTES = 8 << 20;
+
+  /** A partition that may be read, and its part of the answer. */
+  private record Wanted(Cursor cursor, int maxBytes, PartitionData answer) {}
+
+  private record Found(Wanted wanted, BucketPage page) {}
+
+  private final Loop loop;
+  private final Node node;
+  private final Redirects redirects;
+  private final BodyBudget budget;
+
+  /** {@code budget} is for the rows that are read ahead. */
+  public FetchApi(NodeServices services, Redirects redirects, BodyBudget budget) {
+    this.loop = services.loop();
+    this.node = services.node();
+    this.redirects = redirects;
+    this.budget = budget;
+  }
+
+  public Api<?> api() {
+    return new Api<>(
+        ApiKeys.FETCH,
+        4,
+        12,
+        FetchRequestData.class,
+        (request, call) -> {
+          RequestLimits.check(request.topics(), FetchTopic::partitions);
+          Cursors cursors =
+              call.session().state(Cursors.class, () -> new Cursors(loop, node.reader(), budget));
+          return Futures.enter(
+              loop::admit, () -> cursors.inTurn(() -> fetch(request, call, cursors)));
+        });
+  }
+
+  private CompletableFuture<FetchResponseData> fetch(
+      FetchRequestData request, Call call, Cursors cursors) {
+    FetchResponseData answer = new FetchResponseData();
+    if (request.sessionEpoch() > 0 || !call.session().isOpen()) {
+      return completedFuture(answer.setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
+    }
+    boolean inService = !node.inService().isCompletedExceptionally();
+    Map<Cursor, Wanted> wanted = new LinkedHashMap<>();
+    for (FetchTopic topic : request.topics()) {
+      var ofTopic = new FetchableTopicResponse().setTopic(topic.topic());
+      answer.responses().add(ofTopic);
+      Errors refusal = inService ? refusal(topic.topic(), call.caller()) : ReadErrors.RETRY;
+      for (FetchPartition partition : topic.partitions()) {
+        PartitionData data =
+            new PartitionData()
+                .setPartitionIndex(partition.partition())
+                .setErrorCode(refusal.code())
+                .setHighWatermark(-1)
+                .setRecords(MemoryRecords.EMPTY);
+        ofTopic.partitions().add(data);
+        if (refusal == Errors.NONE) {
+          Cursor cursor =
+              cursors.seek(
+                  TableName.parse(topic.topic()), partition.partition(), partition.fetchOffset());
+          wanted.put(cursor, new Wanted(cursor, partition.partitionMaxBytes(), data));
+        }
+      }
+    }
+    long waitMs = Math.clamp(request.maxWaitMs(), 0, BucketReader.MAX_WAIT_MS);
+    return cursors
+        .await(List.copyOf(wanted.keySet()), request.minBytes(), waitMs)
+        .thenCompose(
+            _ -> fill(wanted.values(), Math.min(request.maxBytes(), MAX_ANSWER_BYTES), call))
+        .thenApply(_ -> answer);
+  }
+
+  private static Errors refusal(String topic, Caller caller) {
+    try {
+      caller.require(Scope.READ, TableName.parse(topic));
+      return Errors.NONE;
+    } catch (FirthException e) {
+      return ReadErrors.of(e);
+    }
+  }
+
+  private CompletableFuture<Void> fill(Collection<Wanted> all, int maxBytes, Call call) {
+    if (!call.caller().isValid()) {
+      return Futures.done();
+    }
+    List<Found> found = new ArrayList<>();
+    for (Wanted wanted : all) {
+      Cursor cursor = wanted.cursor();
+      Errors error = needsMetadata(cursor, call.session()) ? ReadErrors.RETRY : cursor.takeError();
+      wanted.answer().setErrorCode(error.code());
+      if (error == Errors.NONE) {
+        wanted
+            .answer()
+            .setHighWatermark(cursor.highWatermark())
+            .setLastStableOffset(cursor.highWatermark());
+        if (cursor.page() instanceof BucketPage page) {
+          found.add(new Found(wanted, page));
+        }
+      }
+    }
+    return found.isEmpty()
+        ? Futures.done()
+        : loop.serve(() -> encode(found, maxBytes, call.answerMemory()))
+            .thenAccept(sent -> sent.forEach(Cursor::advance));
+  }
+
+  /** Clients look up partitions and leaders only every five minutes, or after an error. */
+  private boolean needsMetadata(Cursor cursor, Session session) {
+    if (cursor.table() instanceof TableRef table) {
+      node.reader()
+          .ownerUrl(table, cursor.bucket)
+          .ifPresent(url -> redirects.servedBy(session, table.name(), cursor.bucket, url));
+    }
+    return cursor.topic.takeDoubled() || redirects.take(session, cursor.topic.name, cursor.bucket);
+  }
+
+  /** Runs off the loop. As in Kafka, the answer's first record is sent however large it is. */
+  private static Map<Cursor, BatchWriter.Batch> encode(
+      List<Found> all, int maxBytes, BodyBudget.Claim memory) throws IOException {
+    Map<Cursor, BatchWriter.Batch> sent = new HashMap<>();
+    int room = Math.max(0, maxBytes);
+    for (Found found : all) {
+      Wanted wanted = found.wanted();
+      RecordColumns columns = wanted.cursor().topic.columns(found.page().table());
+      int share = Math.clamp(wanted.maxBytes(), 0, room);
+      try {
+        if (!(BatchWriter.write(
+                found.page(), columns, share, sent.isEmpty() ? Integer.MAX_VALUE : room, memory)
+            instanceof BatchWriter.Batch batch)) {
+          break;
+        }
+        wanted.answer().setRecords(batch.records());
+        room = Math.max(0, room - batch.records().sizeInBytes());
+        sent.put(wanted.cursor(), batch);
+      } catch (FirthException e) {
+        wanted.answer().setErrorCode(ReadErrors.of(e).code());
+      }
+    }
+    return sent;
+  }
+}

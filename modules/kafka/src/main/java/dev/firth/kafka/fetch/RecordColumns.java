@@ -1,0 +1,113 @@
+package dev.firth.kafka.fetch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.firth.rows.JsonRowWriter;
+import dev.firth.rows.KafkaColumns;
+import dev.firth.rows.StreamLayout;
+import dev.firth.rows.WriteRules;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.Kind;
+import dev.firth.rows.format.RowBytes;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/** Where the parts of a Kafka record lie in the rows of one schema. Safe for any thread. */
+final class RecordColumns {
+  private static final Header[] NO_HEADERS = {};
+
+  final Field row;
+
+  /** The columns that are no part of a value's JSON. */
+  final Set<String> outsideValue;
+
+  // Positions among the row's columns, or -1.
+  private final int bucketKey;
+  private final int key;
+  private final int value;
+  private final int badRow;
+  private final int timestamp;
+  private final int headers;
+  private final int tombstone;
+
+  RecordColumns(StreamLayout layout) {
+    row = layout.row(layout.schemaId());
+    // In other tables these names mean nothing, and may have any type.
+    boolean produced = layout.rules().producersChooseBuckets();
+    outsideValue = produced ? Set.copyOf(KafkaColumns.ALL) : Set.of();
+    bucketKey = row.indexOf(layout.keyFieldId());
+    key = produced ? row.indexOf(KafkaColumns.KEY) : -1;
+    value = produced ? row.indexOf(KafkaColumns.VALUE) : -1;
+    timestamp = produced ? row.indexOf(KafkaColumns.TIMESTAMP) : -1;
+    headers = produced ? row.indexOf(KafkaColumns.HEADERS) : -1;
+    tombstone = produced ? row.indexOf(KafkaColumns.TOMBSTONE) : -1;
+    int rescued = produced ? row.indexOf(WriteRules.BAD_ROW_COLUMN) : -1;
+    badRow = rescued >= 0 && isBytes(row.children[rescued]) ? rescued : -1;
+  }
+
+  long timestampMs(ByteBuffer rows, int rowAt) {
+    int at = find(rows, rowAt, timestamp);
+    return at < 0 || rows.getLong(at) < 0 ? RecordBatch.NO_TIMESTAMP : rows.getLong(at) / 1_000;
+  }
+
+  /** A row that no Kafka producer wrote has its bucket key, as text. */
+  @Nullable ByteBuffer key(ByteBuffer rows, int rowAt) throws IOException {
+    int produced = find(rows, rowAt, key);
+    int at = find(rows, rowAt, bucketKey);
+    if (produced >= 0 || at < 0 || find(rows, rowAt, timestamp) >= 0) {
+      return bytes(rows, produced);
+    }
+    Field field = row.children[bucketKey];
+    return isBytes(field) ? bytes(rows, at) : UTF_8.encode(JsonRowWriter.keyText(field, rows, at));
+  }
+
+  boolean isTombstone(ByteBuffer rows, int rowAt) {
+    int at = find(rows, rowAt, tombstone);
+    return at >= 0 && rows.get(at) != 0;
+  }
+
+  /** The value as its producer sent it, if the row keeps that. */
+  @Nullable ByteBuffer keptValue(ByteBuffer rows, int rowAt) {
+    int at = find(rows, rowAt, value);
+    return bytes(rows, at >= 0 ? at : find(rows, rowAt, badRow));
+  }
+
+  Header[] headers(ByteBuffer rows, int rowAt) {
+    int at = find(rows, rowAt, headers);
+    if (at < 0) {
+      return NO_HEADERS;
+    }
+    Field pair = row.children[headers].children[0];
+    Header[] found = new Header[RowBytes.count(rows, at)];
+    at += RowBytes.countBytes(found.length);
+    for (int i = 0; i < found.length; i++) {
+      found[i] =
+          new RecordHeader(
+              bytes(rows, RowBytes.find(pair, rows, at, pair.indexOf("key"))),
+              bytes(rows, RowBytes.find(pair, rows, at, pair.indexOf("value"))));
+      at = RowBytes.skip(pair, rows, at);
+    }
+    return found;
+  }
+
+  private int find(ByteBuffer rows, int rowAt, int column) {
+    return column < 0 ? -1 : RowBytes.find(row, rows, rowAt, column);
+  }
+
+  private static boolean isBytes(Field field) {
+    return field.kind == Kind.STRING || field.kind == Kind.BINARY;
+  }
+
+  private static @Nullable ByteBuffer bytes(ByteBuffer rows, int at) {
+    if (at < 0) {
+      return null;
+    }
+    int length = RowBytes.count(rows, at);
+    return rows.slice(at + RowBytes.countBytes(length), length);
+  }
+}

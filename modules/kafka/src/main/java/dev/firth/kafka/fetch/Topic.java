@@ -1,0 +1,88 @@
+package dev.firth.kafka.fetch;
+
+import dev.firth.cluster.follow.BucketReader;
+import dev.firth.runtime.Futures;
+import dev.firth.tables.BucketPage;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A table as one connection's Fetches know it. Used on the loop, but for {@link #columns}. */
+final class Topic {
+  private record Compiled(TableRef table, int revision, RecordColumns columns) {}
+
+  private final BucketReader reader;
+  final TableName name;
+  private @Nullable CompletableFuture<TableRef> ref;
+  private volatile @Nullable Compiled compiled;
+  private int buckets;
+  private boolean doubled;
+
+  Topic(BucketReader reader, TableName name) {
+    this.reader = reader;
+    this.name = name;
+  }
+
+  /** As {@link BucketReader#read}. The name is looked up again once its table is gone. */
+  CompletableFuture<BucketPage> read(int bucket, long offset, int maxBytes, long waitMs) {
+    CompletableFuture<BucketPage> result = new CompletableFuture<>();
+    Futures.on(
+        lookUp(),
+        table -> {
+          CompletableFuture<BucketPage> read = reader.read(table, bucket, offset, maxBytes, waitMs);
+          Futures.on(read, this::noteBuckets, this::noteFailure);
+          Futures.pipe(read, result);
+          Futures.on(result, _ -> {}, _ -> read.cancel(false));
+        },
+        result::completeExceptionally);
+    return result;
+  }
+
+  /** True once after each doubling. */
+  boolean takeDoubled() {
+    boolean was = doubled;
+    doubled = false;
+    return was;
+  }
+
+  RecordColumns columns(StreamTable table) {
+    Compiled last = compiled;
+    if (last == null
+        || !last.table().equals(table.ref())
+        || last.revision() != table.layout().revision()) {
+      last =
+          new Compiled(table.ref(), table.layout().revision(), new RecordColumns(table.layout()));
+      compiled = last;
+    }
+    return last.columns();
+  }
+
+  private CompletableFuture<TableRef> lookUp() {
+    if (ref == null || ref.isCompletedExceptionally()) {
+      ref =
+          reader
+              .table(name)
+              .thenApply(
+                  table -> {
+                    buckets = table.layout().buckets();
+                    return table.ref();
+                  });
+    }
+    return ref;
+  }
+
+  private void noteBuckets(BucketPage page) {
+    doubled |= page.table().layout().buckets() > buckets;
+    buckets = Math.max(buckets, page.table().layout().buckets());
+  }
+
+  private void noteFailure(Throwable failure) {
+    if (failure instanceof FirthException refusal && refusal.code() == ErrorCode.STALE_TABLE) {
+      ref = null;
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package dev.firth.kafka.net;
+
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.List;
+import java.util.function.Function;
+
+/** Bounds the topics and partitions of one request, each of which may cost a trip to the store. */
+public final class RequestLimits {
+  static final int MAX_TOPICS = 2_000;
+  static final int MAX_PARTITIONS = 8_192;
+
+  private RequestLimits() {}
+
+  /** Throws if there are too many, which closes the connection. */
+  public static <T> void check(List<T> topics, Function<T, List<?>> partitions) {
+    if (topics.size() > MAX_TOPICS
+        || topics.stream().map(partitions).mapToInt(List::size).sum() > MAX_PARTITIONS) {
+      throw new FirthException(
+          ErrorCode.TOO_LARGE,
+          "A request may name at most %d topics and %d partitions"
+              .formatted(MAX_TOPICS, MAX_PARTITIONS));
+    }
+  }
+}

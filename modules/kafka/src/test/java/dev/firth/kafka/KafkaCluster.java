@@ -1,0 +1,182 @@
+package dev.firth.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.client.ClientSettings;
+import dev.firth.client.FirthClient;
+import dev.firth.client.Trust;
+import dev.firth.local.Ports;
+import dev.firth.node.NodeSettings;
+import dev.firth.server.NodeServer;
+import dev.firth.server.ServerSettings;
+import dev.firth.server.auth.Tokens;
+import dev.firth.server.net.Connections;
+import dev.firth.server.net.Tls;
+import dev.firth.store.MemoryStore;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import javax.net.ssl.SSLContext;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
+import org.jspecify.annotations.Nullable;
+
+/** Nodes with Kafka ports in this process, on real sockets and a store in memory. */
+public final class KafkaCluster implements AutoCloseable {
+  private final MemoryStore store = new MemoryStore(System::currentTimeMillis);
+  private final List<NodeServer> servers = new ArrayList<>();
+  private final List<Integer> ports = new ArrayList<>();
+  private final @Nullable Tokens tokens;
+  private final @Nullable Tls tls;
+  private final Path authority;
+  private final SSLContext trust;
+  private final HttpClient http;
+
+  public KafkaCluster(int nodes) throws Exception {
+    this(nodes, null, 1_000);
+  }
+
+  /** With tokens, the nodes also use TLS. */
+  public KafkaCluster(int nodes, @Nullable Tokens tokens, int maxConnections) throws Exception {
+    this.tokens = tokens;
+    X509Bundle self =
+        new CertificateBuilder()
+            .subject("CN=node")
+            .addSanIpAddress("127.0.0.1")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+    authority = self.toTempCertChainPem().toPath();
+    tls =
+        tokens == null ? null : Tls.load(authority, self.toTempPrivateKeyPem().toPath(), authority);
+    trust = Trust.certificatesIn(authority);
+    http = HttpClient.newBuilder().sslContext(trust).build();
+    for (int i = 0; i < nodes; i++) {
+      start(i, maxConnections);
+    }
+  }
+
+  public NodeServer server(int node) {
+    return servers.get(node);
+  }
+
+  public int kafkaPort(int node) {
+    return ports.get(node) + 2;
+  }
+
+  /** The settings that lead a Kafka client here, and more as names and values in turn. */
+  public Map<String, Object> config(Object... more) {
+    Map<String, Object> config = new HashMap<>();
+    config.put("bootstrap.servers", "127.0.0.1:" + kafkaPort(0));
+    config.put("enable.metrics.push", false);
+    if (tokens != null) {
+      config.put("security.protocol", "SASL_SSL");
+      config.put("ssl.truststore.type", "PEM");
+      config.put("ssl.truststore.location", authority.toString());
+    }
+    for (int i = 0; i < more.length; i += 2) {
+      config.put((String) more[i], more[i + 1]);
+    }
+    return config;
+  }
+
+  /** As {@link #config}, with a token as PLAIN's password. */
+  public Map<String, Object> configWith(String token, Object... more) {
+    Map<String, Object> config = config(more);
+    config.put("sasl.mechanism", "PLAIN");
+    config.put(
+        "sasl.jaas.config",
+        "%s required username=\"token\" password=\"%s\";"
+            .formatted(PlainLoginModule.class.getName(), token));
+    return config;
+  }
+
+  public void createTable(String name, String columns, Map<String, String> properties) {
+    ClientSettings settings =
+        ClientSettings.of(url(0))
+            .withToken(tokens == null ? null : tokens.forNode())
+            .withTls(trust);
+    try (FirthClient client = FirthClient.connect(settings)) {
+      client.catalog().createTable(name, columns, null, properties);
+    }
+  }
+
+  /** Writes JSON Lines over HTTP, under a new ID. */
+  public void write(String table, String lines) throws Exception {
+    send("POST", "/api/tables/" + table + "/writes", lines);
+  }
+
+  /** Calls node 0 with every right, and returns the body of its answer, which must be a success. */
+  public String send(String method, String path, String body) throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create(url(0) + path))
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (path.endsWith("/writes")) {
+      request
+          .header("Content-Type", "application/x-ndjson")
+          .header("Idempotency-Key", UUID.randomUUID().toString());
+    }
+    if (tokens != null) {
+      request.header("Authorization", "Bearer " + tokens.forNode());
+    }
+    HttpResponse<String> answer;
+    do {
+      answer = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    } while (answer.statusCode() == 429 || answer.statusCode() == 503);
+    assertThat(answer.statusCode()).as(answer.body()).isBetween(200, 299);
+    return answer.body();
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+    servers.parallelStream().forEach(NodeServer::close);
+  }
+
+  private String url(int node) {
+    return (tls == null ? "http" : "https") + "://127.0.0.1:" + ports.get(node);
+  }
+
+  private void start(int node, int maxConnections) throws IOException {
+    int port = Ports.reserve(3);
+    ports.add(port);
+    var settings =
+        new NodeSettings(
+            "node-" + node,
+            url(node),
+            "",
+            "127.0.0.1:" + kafkaPort(node),
+            128 << 20,
+            16 << 20,
+            16 << 20,
+            Map.of(),
+            60_000);
+    NodeServer server =
+        new NodeServer(
+            new ServerSettings(
+                settings,
+                address(port),
+                address(port + 1),
+                128 << 20,
+                new Connections.Limits(64 << 20, maxConnections),
+                tls,
+                tokens,
+                false),
+            _ -> store);
+    servers.add(server);
+    server.start(new KafkaListener(address(kafkaPort(node))));
+  }
+
+  private static InetSocketAddress address(int port) {
+    return new InetSocketAddress("127.0.0.1", port);
+  }
+}

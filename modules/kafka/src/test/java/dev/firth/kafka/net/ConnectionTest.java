@@ -1,0 +1,199 @@
+package dev.firth.kafka.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.runtime.api.Access.Scope;
+import dev.firth.server.auth.Gate;
+import dev.firth.server.auth.Tokens;
+import dev.firth.server.net.BodyBudget;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Framing, order and limits, on a channel without a socket. */
+class ConnectionTest {
+  private final BodyBudget budget = new BodyBudget(8 << 20, () -> 0);
+  private final List<CompletableFuture<ApiMessage>> answers = new ArrayList<>();
+  private final List<Call> calls = new ArrayList<>();
+  private EmbeddedChannel channel = connect(null);
+
+  @AfterEach
+  void aClosedConnectionHoldsNoMemory() {
+    channel.finishAndReleaseAll();
+    answers.forEach(answer -> answer.complete(new ProduceResponseData()));
+    assertThat(budget.used()).isZero();
+  }
+
+  @Test
+  void requestsRunSideBySideAndAreAnsweredInOrderUnlessTheyWantNoAnswer() {
+    ByteBuf all = Unpooled.wrappedBuffer(produce(1, -1), produce(2, 0), produce(3, 1));
+    while (all.isReadable()) {
+      channel.writeInbound(all.readBytes(1));
+    }
+    assertThat(answers).hasSize(3);
+
+    answer(2);
+    answer(1);
+    assertThat(answered()).isEmpty();
+    answer(0);
+    assertThat(answered()).containsExactly(1, 3);
+  }
+
+  @Test
+  void readingStopsWhileTooManyAreUnansweredOrAHandlerAsksForAPause() {
+    for (int i = 0; i < Connection.MAX_UNANSWERED + 1; i++) {
+      channel.writeInbound(produce(i, 1));
+    }
+    assertThat(channel.config().isAutoRead()).isFalse();
+
+    CompletableFuture<Void> pause = new CompletableFuture<>();
+    calls.getFirst().session().pauseUntil(pause);
+    answer(0);
+    answer(1);
+    assertThat(calls).hasSize(Connection.MAX_UNANSWERED);
+
+    pause.complete(null);
+    channel.runPendingTasks();
+    assertThat(calls).hasSize(Connection.MAX_UNANSWERED + 1);
+    assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void memoryIsChargedForWhatArrivesAndNotForWhatIsAnnounced() {
+    channel.writeInbound(Unpooled.buffer().writeInt(FrameReader.MAX_PRODUCE_BYTES).writeZero(100));
+    assertThat(budget.used()).isBetween(100L, 1_000L);
+
+    channel.writeInbound(Unpooled.buffer().writeZero(9 << 20));
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void whatIsTooLargeOrMalformedOrNotServedClosesTheConnection() {
+    for (ByteBuf bad :
+        List.of(
+            Unpooled.buffer().writeInt(FrameReader.MAX_PRODUCE_BYTES + 1).writeZero(4),
+            Unpooled.buffer()
+                .writeInt(FrameReader.MAX_BYTES + 1)
+                .writeShort(ApiKeys.METADATA.id)
+                .writeZero(2),
+            Unpooled.buffer().writeInt(-1).writeZero(4),
+            Unpooled.copiedBuffer("POST / HTTP/1.1\r\n", UTF_8),
+            produce(1, 1).setInt(0, 12),
+            request(new EndTxnRequestData(), 1, 1))) {
+      channel = connect(null);
+      channel.writeInbound(bad);
+      assertThat(channel.isOpen()).isFalse();
+    }
+    assertThat(calls).isEmpty();
+  }
+
+  @Test
+  void aNewerClientIsToldWhichVersionsToUse() {
+    channel.writeInbound(request(new ApiVersionsRequestData(), 4, 1).setShort(6, 99));
+
+    ByteBuf answer = channel.readOutbound();
+    var versions =
+        new ApiVersionsResponseData(
+            new ByteBufferAccessor(answer.skipBytes(8).nioBuffer()), (short) 0);
+    answer.release();
+    assertThat(versions.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+    assertThat(versions.apiKeys().find(ApiKeys.API_VERSIONS.id).maxVersion()).isEqualTo((short) 4);
+  }
+
+  @Test
+  void withTokensOnlyTheLastLoginCounts() {
+    Tokens tokens = new Tokens("a secret that is long enough for a test");
+    channel = connect(tokens);
+    channel.writeInbound(produce(1, 1));
+    assertThat(channel.isOpen()).isFalse();
+
+    channel = connect(tokens);
+    for (Scope scope : List.of(Scope.READ, Scope.WRITE)) {
+      logIn(tokens.mint(Set.of(scope), List.of("*"), null, Instant.now().plusSeconds(600)));
+      channel.writeInbound(produce(1, 1));
+      assertThat(calls.getLast().caller().scopes()).containsExactly(scope);
+    }
+    logIn("no token");
+    channel.writeInbound(produce(1, 1));
+    assertThat(calls).hasSize(2);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  private void logIn(String token) {
+    channel.writeInbound(
+        request(new SaslHandshakeRequestData().setMechanism("OAUTHBEARER"), 1, 0),
+        request(
+            new SaslAuthenticateRequestData()
+                .setAuthBytes(("n,,\1auth=Bearer " + token + "\1\1").getBytes(UTF_8)),
+            1,
+            0));
+  }
+
+  private EmbeddedChannel connect(@Nullable Tokens tokens) {
+    Api<?> api =
+        new Api<>(
+            ApiKeys.PRODUCE,
+            3,
+            8,
+            ProduceRequestData.class,
+            (_, call) -> {
+              calls.add(call);
+              answers.add(new CompletableFuture<>());
+              return answers.getLast();
+            });
+    Traffic traffic = new Traffic();
+    Apis apis = new Apis(List.of(api), new Sasl(new Gate(tokens, true), traffic));
+    EmbeddedChannel opened = new EmbeddedChannel();
+    opened.pipeline().addLast(new Connection(opened, apis, budget, budget, traffic));
+    return opened;
+  }
+
+  private void answer(int index) {
+    answers.get(index).complete(new ProduceResponseData());
+    channel.runPendingTasks();
+  }
+
+  private List<Integer> answered() {
+    List<Integer> correlationIds = new ArrayList<>();
+    while (channel.readOutbound() instanceof ByteBuf frame) {
+      correlationIds.add(frame.getInt(Integer.BYTES));
+      frame.release();
+    }
+    return correlationIds;
+  }
+
+  private static ByteBuf produce(int correlationId, int acks) {
+    return request(new ProduceRequestData().setAcks((short) acks), 8, correlationId);
+  }
+
+  private static ByteBuf request(ApiMessage body, int version, int correlationId) {
+    var header =
+        new RequestHeader(ApiKeys.forId(body.apiKey()), (short) version, "test", correlationId);
+    ByteBuffer bytes =
+        RequestUtils.serialize(header.data(), header.headerVersion(), body, (short) version);
+    return Unpooled.buffer().writeInt(bytes.remaining()).writeBytes(bytes);
+  }
+}
