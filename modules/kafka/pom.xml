@@ -21,6 +21,12 @@
       <artifactId>kafka-clients</artifactId>
       <version>4.4.0</version>
     </dependency>
+    <!-- Consumers send patterns in RE2's syntax, which it matches in linear time. -->
+    <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+      <version>1.8</version>
+    </dependency>
     <dependency>
       <groupId>dev.firth</groupId>
       <artifactId>firth-local</artifactId>

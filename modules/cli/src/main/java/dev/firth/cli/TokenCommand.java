@@ -1,6 +1,7 @@
 package dev.firth.cli;
 
 import dev.firth.runtime.api.Access.Scope;
+import dev.firth.server.auth.Caller;
 import dev.firth.server.auth.Tokens;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,6 +44,13 @@ final class TokenCommand implements Callable<Integer> {
       description = "Any of *, namespace.* and namespace.table.")
   List<String> tables = new ArrayList<>();
 
+  @Option(
+      names = "--groups",
+      split = ",",
+      paramLabel = "PATTERN",
+      description = "Allow only these Kafka consumer groups: IDs, or prefix*.")
+  List<String> groups = Caller.ALL_GROUPS;
+
   @Option(names = "--key", description = "Allow only this bucket key's rows and write IDs.")
   @Nullable String key;
 
@@ -73,7 +81,9 @@ final class TokenCommand implements Callable<Integer> {
           "Give --token-keys or --token-secret-file, or set FIRTH_TOKEN_SECRET");
     }
     Instant expiry = Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS);
-    String token = tokens.mint(EnumSet.copyOf(scopes), tables, key, expiry, subject, keyId);
+    Caller grant =
+        new Caller(EnumSet.copyOf(scopes), tables, groups, key, false, expiry.toEpochMilli(), null);
+    String token = tokens.mint(grant, subject, keyId);
     output.print(
         Map.of("token", token, "id", Tokens.identityOf(token).id(), "expires", expiry.toString()),
         () -> token);

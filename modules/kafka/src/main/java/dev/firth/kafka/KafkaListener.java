@@ -2,6 +2,7 @@ package dev.firth.kafka;
 
 import dev.firth.kafka.fetch.FetchApi;
 import dev.firth.kafka.fetch.ListOffsetsApi;
+import dev.firth.kafka.group.GroupApis;
 import dev.firth.kafka.metadata.Brokers;
 import dev.firth.kafka.metadata.ConfigsApi;
 import dev.firth.kafka.metadata.MetadataApi;
@@ -34,6 +35,7 @@ public record KafkaListener(InetSocketAddress address) implements Listener {
     apis.add(new ListOffsetsApi(services).api());
     apis.add(new ConfigsApi(services).api());
     apis.addAll(new MetadataApi(services, brokers).apis());
+    apis.addAll(new GroupApis(services, brokers).apis());
     return apis;
   }
 }

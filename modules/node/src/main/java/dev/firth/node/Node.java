@@ -20,6 +20,7 @@ import dev.firth.runtime.api.ApiHandler;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Priority;
 import dev.firth.store.Storage;
+import dev.firth.tables.Membership;
 import dev.firth.tables.Peer;
 import dev.firth.tables.Tables;
 import dev.firth.upkeep.Upkeep;
@@ -184,6 +185,10 @@ public final class Node {
   /** The nodes that seem well, in order of name. */
   public List<Peer> members() {
     return cluster.members();
+  }
+
+  public Membership membership() {
+    return cluster;
   }
 
   public ClusterIdentity identity() {

@@ -34,6 +34,11 @@ public interface Access {
     return allows(scope, null);
   }
 
+  /** Whether the caller may use this consumer group, given that it may read the group's tables. */
+  default boolean allowsGroup(String group) {
+    return allowsAnywhere(Scope.READ);
+  }
+
   /** Whether the caller may know of a namespace: it has a scope in it, or in one below. */
   default boolean sees(String namespace) {
     return allows(Scope.READ, null);

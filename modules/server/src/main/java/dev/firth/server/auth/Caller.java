@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scopes {@code ADMIN} includes the others
  * @param tables patterns: {@code *}, {@code namespace.*} or {@code namespace.table}
+ * @param groups patterns of consumer groups: an ID, or its beginning and then {@code *}
  * @param key if present, the only bucket key whose rows and write IDs the caller may use
  * @param isNode whether this is another node, whose shares are already checked
  * @param credential null if there is no token
@@ -27,12 +28,14 @@ import org.jspecify.annotations.Nullable;
 public record Caller(
     Set<Scope> scopes,
     List<String> tables,
+    List<String> groups,
     @Nullable String key,
     boolean isNode,
     long expiresAtMs,
     @Nullable Credential credential)
     implements Access {
   public static final String ALL_TABLES = "*";
+  public static final List<String> ALL_GROUPS = List.of("*");
   public static final long NEVER = Long.MAX_VALUE;
 
   /** Everyone, where nodes run without tokens. */
@@ -48,12 +51,18 @@ public record Caller(
       @Nullable String key,
       boolean isNode,
       long expiresAtMs) {
-    this(scopes, tables, key, isNode, expiresAtMs, null);
+    this(scopes, tables, ALL_GROUPS, key, isNode, expiresAtMs, null);
   }
 
   static Caller node(long expiresAtMs, @Nullable Credential credential) {
     return new Caller(
-        EnumSet.of(Scope.ADMIN), List.of(ALL_TABLES), null, true, expiresAtMs, credential);
+        EnumSet.of(Scope.ADMIN),
+        List.of(ALL_TABLES),
+        ALL_GROUPS,
+        null,
+        true,
+        expiresAtMs,
+        credential);
   }
 
   @Override
@@ -69,6 +78,17 @@ public record Caller(
   @Override
   public boolean allowsAnywhere(Scope scope) {
     return holds(scope) && !tables.isEmpty();
+  }
+
+  @Override
+  public boolean allowsGroup(String group) {
+    return allowsAnywhere(Scope.READ)
+        && groups.stream()
+            .anyMatch(
+                pattern ->
+                    pattern.endsWith("*")
+                        ? group.regionMatches(0, pattern, 0, pattern.length() - 1)
+                        : group.equals(pattern));
   }
 
   @Override
@@ -167,6 +187,12 @@ public record Caller(
     }
     if (key != null && (key.isEmpty() || key.contains("/"))) {
       throw new IllegalArgumentException("A token's key cannot be empty or hold a slash");
+    }
+    for (String pattern : groups) {
+      if (!pattern.matches("[^*]+|[^*]*\\*")) {
+        throw new IllegalArgumentException(
+            "Groups are named as *, prefix* or by their ID, not as '" + pattern + "'");
+      }
     }
     for (String pattern : tables) {
       if (!pattern.matches("\\*|[^*]+\\.(\\*|[^*.]+)")) {

@@ -39,6 +39,7 @@ public final class Tokens {
   private static final String AUDIENCE = "firth";
   private static final String SCOPE = "scope";
   private static final String TABLES = "tables";
+  private static final String GROUPS = "consumer_groups";
   private static final String KEY = "key";
   private static final String NODE_SCOPE = "node";
 
@@ -102,8 +103,13 @@ public final class Tokens {
       Instant expiry,
       @Nullable String subject,
       @Nullable String keyId) {
-    new Caller(scopes, tables, key, false, expiry.toEpochMilli()).requireSound();
-    String words = scopes.stream().sorted().map(Tokens::word).collect(joining(" "));
+    return mint(new Caller(scopes, tables, key, false, expiry.toEpochMilli()), subject, keyId);
+  }
+
+  /** A token that allows what this caller may do. */
+  public String mint(Caller grant, @Nullable String subject, @Nullable String keyId) {
+    grant.requireSound();
+    String words = grant.scopes().stream().sorted().map(Tokens::word).collect(joining(" "));
     return sign(
         secretNamed(keyId),
         new JWTClaimsSet.Builder()
@@ -111,9 +117,10 @@ public final class Tokens {
             .issueTime(Date.from(Instant.now()))
             .subject(subject)
             .claim(SCOPE, words)
-            .claim(TABLES, tables)
-            .claim(KEY, key),
-        expiry);
+            .claim(TABLES, grant.tables())
+            .claim(GROUPS, grant.groups().equals(Caller.ALL_GROUPS) ? null : grant.groups())
+            .claim(KEY, grant.key()),
+        Instant.ofEpochMilli(grant.expiresAtMs()));
   }
 
   /**
@@ -197,8 +204,12 @@ public final class Tokens {
     scopes.removeIf(scope -> !words.contains(word(scope)));
     List<String> tables =
         List.copyOf(Objects.requireNonNullElse(claims.getStringListClaim(TABLES), List.of()));
+    List<String> groups =
+        List.copyOf(
+            Objects.requireNonNullElse(claims.getStringListClaim(GROUPS), Caller.ALL_GROUPS));
     Caller caller =
-        new Caller(scopes, tables, claims.getStringClaim(KEY), false, expiresAtMs, credential);
+        new Caller(
+            scopes, tables, groups, claims.getStringClaim(KEY), false, expiresAtMs, credential);
     caller.requireSound();
     return caller;
   }

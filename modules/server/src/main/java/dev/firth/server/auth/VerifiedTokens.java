@@ -39,11 +39,16 @@ final class VerifiedTokens {
       tables = caller.tables();
       bytes += tables.stream().mapToLong(table -> STRING_BYTES + 2L * table.length()).sum();
     }
+    if (!caller.groups().equals(Caller.ALL_GROUPS)) {
+      bytes +=
+          caller.groups().stream().mapToLong(group -> STRING_BYTES + 2L * group.length()).sum();
+    }
     bytes += ENTRY_BYTES + authorization.length();
     Caller shared =
         new Caller(
             caller.scopes(),
             tables,
+            caller.groups(),
             caller.key(),
             caller.isNode(),
             caller.expiresAtMs(),

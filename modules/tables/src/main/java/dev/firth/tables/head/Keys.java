@@ -32,7 +32,7 @@ public final class Keys {
   public static final long LEASE = 256;
 
   /** The longest path segment that stores built on file systems take. */
-  private static final int NAME_BYTES = 255;
+  public static final int NAME_BYTES = 255;
 
   private static final int DEADLINE_DIGITS = 12;
   private static final Pattern TABLE_FOLDER = Pattern.compile("^tables/[^/]+/");
@@ -143,7 +143,8 @@ public final class Keys {
     return isNamespace(name.namespace()) && isNamespace(name.name()) && !name.name().contains(".");
   }
 
-  private static String escape(String name) {
+  /** A name as one segment of a key. */
+  public static String escape(String name) {
     StringBuilder escaped = new StringBuilder(name.length());
     for (byte b : name.getBytes(UTF_8)) {
       if (b > 0 && (Character.isLetterOrDigit(b) || b == '_' || b == '-' || b == '.')) {
@@ -155,7 +156,7 @@ public final class Keys {
     return escaped.toString();
   }
 
-  private static String unescape(String escaped) {
+  public static String unescape(String escaped) {
     return URLDecoder.decode(escaped.replace(ESCAPE, '%'), UTF_8);
   }
 

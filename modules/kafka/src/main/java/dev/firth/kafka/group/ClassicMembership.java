@@ -1,0 +1,523 @@
+package dev.firth.kafka.group;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.kafka.group.ClassicMember.Joined;
+import dev.firth.kafka.group.ClassicMember.Protocol;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.GroupType;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData.JoinGroupResponseMember;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.JoinGroupRequest;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Kafka's classic protocol, in which one member, the leader, assigns the partitions. Cooperative
+ * rebalancing is two of its rebalances in a row, and needs nothing more from the coordinator.
+ *
+ * <pre>
+ * STABLE, SYNCING -> JOINING   a member comes, goes or changes, or the leader joins again
+ * JOINING -> SYNCING           all have joined, or those that are late have been removed
+ * JOINING -> STABLE            no member is left
+ * SYNCING -> STABLE            the leader has sent the assignments
+ * </pre>
+ */
+final class ClassicMembership implements Membership {
+  private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+
+  enum Phase {
+    JOINING,
+    SYNCING,
+    STABLE
+  }
+
+  record Saved(
+      int generation,
+      Phase phase,
+      String protocolType,
+      String protocol,
+      String leader,
+      List<ClassicMember> members) {
+    static final Saved NEW = new Saved(0, Phase.STABLE, "", "", "", List.of());
+  }
+
+  private final LongSupplier clockMs;
+  private final Supplier<String> nonces;
+  private final Room room;
+
+  private final Map<String, ClassicMember> members = new LinkedHashMap<>();
+  private int generation;
+  private Phase phase;
+  private String protocolType;
+  private String protocol;
+  private String leader;
+
+  // The rest is only in memory. After a takeover every member's time starts again, and those that
+  // were waiting ask again.
+  private final Map<String, Long> heardMs = new HashMap<>();
+  private final Map<String, CompletableFuture<JoinGroupResponseData>> joining =
+      new LinkedHashMap<>();
+  private final Map<String, CompletableFuture<SyncGroupResponseData>> syncing =
+      new LinkedHashMap<>();
+
+  /** IDs that have been handed out and not yet used, with the time until which they may be. */
+  private final Map<String, Long> offeredIds = new HashMap<>();
+
+  private long phaseBeganMs;
+
+  ClassicMembership(Saved saved, LongSupplier clockMs, Supplier<String> nonces, Room room) {
+    this.clockMs = clockMs;
+    this.nonces = nonces;
+    this.room = room;
+    generation = saved.generation();
+    phase = saved.phase();
+    protocolType = saved.protocolType();
+    protocol = saved.protocol();
+    leader = saved.leader();
+    phaseBeganMs = clockMs.getAsLong();
+    saved.members().forEach(this::put);
+  }
+
+  /** Null if it has never had a member. */
+  @Nullable Saved save() {
+    return generation == 0 && members.isEmpty()
+        ? null
+        : new Saved(
+            generation, phase, protocolType, protocol, leader, List.copyOf(members.values()));
+  }
+
+  CompletableFuture<JoinGroupResponseData> join(Sender sender, JoinGroupRequestData request) {
+    short version = sender.version();
+    Joined joined = Joined.from(sender, request);
+    String id = request.memberId();
+    ClassicMember before =
+        id.isEmpty()
+            ? withInstanceId(joined.instanceId())
+            : offeredIds.containsKey(id) && joined.instanceId() == null
+                ? null
+                : require(id, joined.instanceId());
+    requireFits(request.protocolType(), joined, before);
+    if (id.isEmpty()) {
+      if (before == null && members.size() + offeredIds.size() >= GroupLimits.MEMBERS) {
+        throw Errors.GROUP_MAX_SIZE_REACHED.exception();
+      }
+      id = newId(joined);
+      if (JoinGroupRequest.requiresKnownMemberId(request, version)) {
+        // So a client whose answers get lost does not leave a member behind with each try.
+        offeredIds.put(id, clockMs.getAsLong() + joined.sessionTimeoutMs());
+        return completedFuture(
+            new JoinGroupResponseData()
+                .setErrorCode(Errors.MEMBER_ID_REQUIRED.code())
+                .setMemberId(id));
+      }
+    }
+    room.take(
+        joined.bytes() - (before == null ? 0 : before.joined().bytes()),
+        Errors.GROUP_MAX_SIZE_REACHED);
+    offeredIds.remove(id);
+    protocolType = request.protocolType();
+    put(new ClassicMember(id, joined, before == null ? NOTHING : before.assignment()));
+    if (before != null && !before.id().equals(id)) {
+      return replace(before, id, joined, version);
+    }
+    boolean repeat =
+        before != null
+            && before.joined().protocols().equals(joined.protocols())
+            && (phase == Phase.SYNCING || (phase == Phase.STABLE && !id.equals(leader)));
+    return repeat ? completedFuture(joinAnswer(id)) : awaitRebalance(id);
+  }
+
+  CompletableFuture<SyncGroupResponseData> sync(SyncGroupRequestData request) {
+    String id = request.memberId();
+    hear(id, request.groupInstanceId(), request.generationId());
+    if (!requireNonNullElse(request.protocolType(), protocolType).equals(protocolType)
+        || !requireNonNullElse(request.protocolName(), protocol).equals(protocol)) {
+      throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
+    }
+    if (phase == Phase.SYNCING && id.equals(leader)) {
+      assign(request.assignments());
+    }
+    return switch (phase) {
+      case JOINING -> throw Errors.REBALANCE_IN_PROGRESS.exception();
+      case SYNCING -> syncing.computeIfAbsent(id, _ -> new CompletableFuture<>());
+      case STABLE -> completedFuture(syncAnswer(id));
+    };
+  }
+
+  void heartbeat(HeartbeatRequestData request) {
+    hear(request.memberId(), request.groupInstanceId(), request.generationId());
+    if (phase == Phase.JOINING) {
+      throw Errors.REBALANCE_IN_PROGRESS.exception();
+    }
+  }
+
+  @Override
+  public void remove(String memberId, @Nullable String instanceId) {
+    if (offeredIds.remove(memberId) == null) {
+      String id =
+          memberId.isEmpty() && withInstanceId(instanceId) instanceof ClassicMember named
+              ? named.id()
+              : require(memberId, instanceId).id();
+      removeAll(member -> member.id().equals(id));
+    }
+  }
+
+  /** Whether a client has been given an ID, and is yet to join with it. */
+  boolean awaitsMembers() {
+    return !offeredIds.isEmpty();
+  }
+
+  void describe(DescribedGroup group) {
+    boolean stable = state() == GroupState.STABLE;
+    group.setProtocolType(protocolType).setProtocolData(stable ? protocol : "");
+    for (ClassicMember member : members.values()) {
+      group
+          .members()
+          .add(
+              new DescribedGroupMember()
+                  .setMemberId(member.id())
+                  .setGroupInstanceId(member.joined().instanceId())
+                  .setClientId(member.joined().clientId())
+                  .setClientHost(member.joined().host())
+                  .setMemberMetadata(stable ? metadata(member) : new byte[0])
+                  .setMemberAssignment(Utils.toArray(stable ? member.assignment() : NOTHING)));
+    }
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return members.isEmpty();
+  }
+
+  @Override
+  public GroupState state() {
+    return switch (phase) {
+      case JOINING -> GroupState.PREPARING_REBALANCE;
+      case SYNCING -> GroupState.COMPLETING_REBALANCE;
+      case STABLE -> isEmpty() ? GroupState.EMPTY : GroupState.STABLE;
+    };
+  }
+
+  @Override
+  public GroupType type() {
+    return GroupType.CLASSIC;
+  }
+
+  @Override
+  public String protocolType() {
+    return protocolType;
+  }
+
+  @Override
+  public Set<String> tables() {
+    return members.values().stream()
+        .flatMap(m -> m.joined().tables().stream())
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public Optional<List<String>> tablesOf(String memberId) {
+    return Optional.ofNullable(members.get(memberId)).map(member -> member.joined().tables());
+  }
+
+  @Override
+  public int assignedPartitions(String table) {
+    return members.values().stream()
+        .flatMap(ClassicMember::partitions)
+        .filter(partition -> partition.topic().equals(table))
+        .mapToInt(partition -> partition.partition() + 1)
+        .max()
+        .orElse(0);
+  }
+
+  /** While others join, members commit what they have read before they give their partitions up. */
+  @Override
+  public void requireMayCommit(String memberId, @Nullable String instanceId, int itsGeneration) {
+    hear(memberId, instanceId, itsGeneration);
+    if (phase == Phase.SYNCING) {
+      throw Errors.REBALANCE_IN_PROGRESS.exception();
+    }
+  }
+
+  @Override
+  public void evictReadersOf(String table) {
+    removeAll(member -> member.joined().tables().contains(table));
+  }
+
+  @Override
+  public boolean expire() {
+    long nowMs = clockMs.getAsLong();
+    offeredIds.values().removeIf(untilMs -> untilMs < nowMs);
+    boolean overdue = phaseIsOverdue();
+    int before = generation;
+    boolean removed =
+        removeAll(
+            member -> {
+              boolean waits = joining.containsKey(member.id()) || syncing.containsKey(member.id());
+              boolean silent =
+                  nowMs - requireNonNull(heardMs.get(member.id()))
+                      > member.joined().sessionTimeoutMs();
+              // A static member keeps its place through a rebalance, for as long as its session.
+              boolean late =
+                  overdue && (phase == Phase.SYNCING || member.joined().instanceId() == null);
+              return !waits && (silent || late);
+            });
+    maybeEndJoining();
+    return removed || generation != before;
+  }
+
+  /** A static member has restarted. If it wants the same tables, it gets the same partitions. */
+  private CompletableFuture<JoinGroupResponseData> replace(
+      ClassicMember before, String id, Joined joined, short version) {
+    drop(before.id(), Errors.FENCED_INSTANCE_ID);
+    boolean leads = leader.equals(before.id());
+    leader = leads ? id : leader;
+    if (phase != Phase.STABLE
+        || !before.joined().tables().equals(joined.tables())
+        || !electProtocol().equals(protocol)) {
+      return awaitRebalance(id);
+    }
+    JoinGroupResponseData answer = joinAnswer(id);
+    if (leads && JoinGroupRequest.supportsSkippingAssignment(version)) {
+      answer.setSkipAssignment(true);
+    } else if (leads) {
+      // An older client that knew that it leads would assign the partitions anew.
+      answer.setLeader(before.id()).setMembers(List.of());
+    }
+    return completedFuture(answer);
+  }
+
+  private void requireFits(String type, Joined joined, @Nullable ClassicMember before) {
+    if (joined.sessionTimeoutMs() < GroupLimits.MIN_SESSION_MS
+        || joined.sessionTimeoutMs() > GroupLimits.MAX_SESSION_MS) {
+      throw Errors.INVALID_SESSION_TIMEOUT.exception();
+    }
+    if (joined.tables().size() > GroupLimits.TABLES
+        || joined.protocols().size() > GroupLimits.ASSIGNORS) {
+      throw Errors.GROUP_MAX_SIZE_REACHED.exception();
+    }
+    List<ClassicMember> others =
+        members.values().stream().filter(member -> !member.equals(before)).toList();
+    if (type.isEmpty()
+        || (!others.isEmpty() && !type.equals(protocolType))
+        || joined.protocols().stream().noneMatch(offer -> allOffer(others, offer.name()))) {
+      throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
+    }
+  }
+
+  private String newId(Joined joined) {
+    return "%.200s-%s"
+        .formatted(requireNonNullElse(joined.instanceId(), joined.clientId()), nonces.get());
+  }
+
+  private CompletableFuture<JoinGroupResponseData> awaitRebalance(String id) {
+    CompletableFuture<JoinGroupResponseData> answer =
+        joining.computeIfAbsent(id, _ -> new CompletableFuture<>());
+    rebalance();
+    return answer;
+  }
+
+  private void rebalance() {
+    if (phase != Phase.JOINING) {
+      enter(Phase.JOINING);
+      answerAll(
+          syncing,
+          _ -> new SyncGroupResponseData().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code()));
+    }
+    maybeEndJoining();
+  }
+
+  private void maybeEndJoining() {
+    if (phase != Phase.JOINING
+        || (joining.size() < members.size()
+            && (joining.isEmpty() || !onlyStaticMembersAreLate()))) {
+      return;
+    }
+    generation++;
+    if (members.isEmpty()) {
+      protocol = "";
+      leader = "";
+      enter(Phase.STABLE);
+      return;
+    }
+    protocol = electProtocol();
+    leader = joining.containsKey(leader) ? leader : joining.keySet().iterator().next();
+    enter(Phase.SYNCING);
+    answerAll(joining, this::joinAnswer);
+  }
+
+  private boolean onlyStaticMembersAreLate() {
+    return phaseIsOverdue()
+        && members.values().stream()
+            .allMatch(m -> joining.containsKey(m.id()) || m.joined().instanceId() != null);
+  }
+
+  private void assign(List<SyncGroupRequestAssignment> assignments) {
+    Map<String, ByteBuffer> byMember = new HashMap<>();
+    assignments.forEach(
+        given -> byMember.put(given.memberId(), ByteBuffer.wrap(given.assignment())));
+    long growth =
+        members.values().stream()
+            .mapToLong(
+                m ->
+                    (long) byMember.getOrDefault(m.id(), NOTHING).remaining()
+                        - m.assignment().remaining())
+            .sum();
+    room.take(growth * 4 / 3, Errors.GROUP_MAX_SIZE_REACHED);
+    members.replaceAll(
+        (id, member) -> new ClassicMember(id, member.joined(), byMember.getOrDefault(id, NOTHING)));
+    enter(Phase.STABLE);
+    answerAll(syncing, this::syncAnswer);
+  }
+
+  /** Of the protocols that all members offer, the one that most of them prefer. */
+  private String electProtocol() {
+    Map<String, Boolean> common = new HashMap<>();
+    Map<String, Integer> votes = new LinkedHashMap<>();
+    for (ClassicMember member : members.values()) {
+      member.joined().protocols().stream()
+          .map(Protocol::name)
+          .filter(name -> common.computeIfAbsent(name, _ -> allOffer(members.values(), name)))
+          .findFirst()
+          .ifPresent(name -> votes.merge(name, 1, Integer::sum));
+    }
+    return Collections.max(votes.entrySet(), Map.Entry.comparingByValue()).getKey();
+  }
+
+  private static boolean allOffer(Collection<ClassicMember> some, String protocol) {
+    return some.stream().allMatch(member -> member.joined().metadata(protocol).isPresent());
+  }
+
+  private JoinGroupResponseData joinAnswer(String id) {
+    JoinGroupResponseData answer =
+        new JoinGroupResponseData()
+            .setGenerationId(generation)
+            .setProtocolType(protocolType)
+            .setProtocolName(protocol)
+            .setLeader(leader)
+            .setMemberId(id);
+    if (id.equals(leader)) {
+      for (ClassicMember member : members.values()) {
+        answer
+            .members()
+            .add(
+                new JoinGroupResponseMember()
+                    .setMemberId(member.id())
+                    .setGroupInstanceId(member.joined().instanceId())
+                    .setMetadata(metadata(member)));
+      }
+    }
+    return answer;
+  }
+
+  private SyncGroupResponseData syncAnswer(String id) {
+    return new SyncGroupResponseData()
+        .setProtocolType(protocolType)
+        .setProtocolName(protocol)
+        .setAssignment(Utils.toArray(requireNonNull(members.get(id)).assignment()));
+  }
+
+  private byte[] metadata(ClassicMember member) {
+    return Utils.toArray(member.joined().metadata(protocol).orElseThrow());
+  }
+
+  /** A member cannot send heartbeats while it waits, so its session starts again now. */
+  private <T> void answerAll(
+      Map<String, CompletableFuture<T>> waiting, Function<String, T> answer) {
+    waiting.forEach(
+        (id, future) -> {
+          heardMs.put(id, clockMs.getAsLong());
+          future.complete(answer.apply(id));
+        });
+    waiting.clear();
+  }
+
+  private void enter(Phase next) {
+    phase = next;
+    phaseBeganMs = clockMs.getAsLong();
+  }
+
+  private boolean phaseIsOverdue() {
+    long tookMs = clockMs.getAsLong() - phaseBeganMs;
+    return phase != Phase.STABLE
+        && members.values().stream().allMatch(m -> tookMs > m.joined().rebalanceTimeoutMs());
+  }
+
+  private void hear(String id, @Nullable String instanceId, int itsGeneration) {
+    ClassicMember member = require(id, instanceId);
+    if (itsGeneration != generation) {
+      throw Errors.ILLEGAL_GENERATION.exception();
+    }
+    heardMs.put(member.id(), clockMs.getAsLong());
+  }
+
+  private ClassicMember require(String id, @Nullable String instanceId) {
+    ClassicMember member = members.get(id);
+    if (member != null && (instanceId == null || instanceId.equals(member.joined().instanceId()))) {
+      return member;
+    }
+    throw (withInstanceId(instanceId) == null
+            ? Errors.UNKNOWN_MEMBER_ID
+            : Errors.FENCED_INSTANCE_ID)
+        .exception();
+  }
+
+  private @Nullable ClassicMember withInstanceId(@Nullable String instanceId) {
+    return instanceId == null
+        ? null
+        : members.values().stream()
+            .filter(m -> instanceId.equals(m.joined().instanceId()))
+            .findFirst()
+            .orElse(null);
+  }
+
+  private void put(ClassicMember member) {
+    members.put(member.id(), member);
+    heardMs.put(member.id(), clockMs.getAsLong());
+  }
+
+  private boolean removeAll(Predicate<ClassicMember> test) {
+    List<ClassicMember> gone = members.values().stream().filter(test).toList();
+    gone.forEach(member -> drop(member.id(), Errors.UNKNOWN_MEMBER_ID));
+    if (!gone.isEmpty()) {
+      rebalance();
+    }
+    return !gone.isEmpty();
+  }
+
+  private void drop(String id, Errors why) {
+    members.remove(id);
+    heardMs.remove(id);
+    Stream.of(joining.remove(id), syncing.remove(id))
+        .filter(Objects::nonNull)
+        .forEach(waiting -> waiting.completeExceptionally(why.exception()));
+  }
+}

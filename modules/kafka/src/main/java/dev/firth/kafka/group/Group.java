@@ -1,0 +1,169 @@
+package dev.firth.kafka.group;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.Errors;
+
+/** A group's members and offsets, in memory. It does no I/O and sets no timer. */
+final class Group {
+  private final String id;
+  private final ClassicMembership classic;
+  private final ConsumerMembership consumer;
+  private final Offsets offsets;
+
+  /** The newest connection over which each member has committed. */
+  private final Map<String, Sender.Link> links = new HashMap<>();
+
+  Group(
+      String id,
+      GroupRecord.State saved,
+      LongSupplier clockMs,
+      Supplier<String> nonces,
+      Room room) {
+    this.id = id;
+    classic =
+        new ClassicMembership(
+            requireNonNullElse(saved.classic(), ClassicMembership.Saved.NEW),
+            clockMs,
+            nonces,
+            room);
+    consumer =
+        new ConsumerMembership(
+            requireNonNullElse(saved.consumer(), ConsumerMembership.Saved.NEW),
+            clockMs,
+            nonces,
+            room);
+    offsets = new Offsets(saved.tables(), room);
+  }
+
+  /** A group that is only looked at. */
+  static Group viewOf(String id, GroupRecord.State saved) {
+    return new Group(id, saved, () -> 0, () -> "", (_, _) -> {});
+  }
+
+  String id() {
+    return id;
+  }
+
+  GroupRecord.State save() {
+    return new GroupRecord.State(classic.save(), consumer.save(), offsets.save());
+  }
+
+  Offsets offsets() {
+    return offsets;
+  }
+
+  /** A group exists while it has members or offsets. Its record stays for good. */
+  boolean exists() {
+    return !members().isEmpty() || !offsets.tables().isEmpty();
+  }
+
+  /** Whether nothing would be lost if it were loaded again. */
+  boolean isIdle() {
+    return members().isEmpty() && !classic.awaitsMembers();
+  }
+
+  Membership members() {
+    boolean onlyNewer = classic.protocolType().isEmpty() && consumer.wasUsed();
+    return !consumer.isEmpty() || onlyNewer ? consumer : classic;
+  }
+
+  /** Throws the refusal while the group has members under the other protocol. */
+  ClassicMembership classic(Errors refusal) {
+    if (!consumer.isEmpty()) {
+      throw refusal.exception();
+    }
+    return classic;
+  }
+
+  ConsumerMembership consumer() {
+    return consumer;
+  }
+
+  void requireNoClassicMembers() {
+    if (!classic.isEmpty()) {
+      // Of the errors that end a consumer, this is the one whose message clients show.
+      throw Errors.INVALID_REQUEST.exception(
+          "The group has members with group.protocol=classic. Stop them all before changing the protocol.");
+    }
+  }
+
+  /** The tables that it has offsets in or subscribes to. */
+  Set<String> tables() {
+    Set<String> tables = new HashSet<>(offsets.tables());
+    tables.addAll(members().tables());
+    return tables;
+  }
+
+  /** A member needs only its own tables, so a newcomer with more of them does not lock it out. */
+  void requireAccess(Sender sender, String memberId) {
+    List<String> own = members().tablesOf(memberId).orElse(List.of());
+    sender.requireMayUse(id, own.isEmpty() ? tables() : own);
+  }
+
+  /** For requests of administrators. */
+  void requireExists(Sender sender) {
+    sender.requireMayUse(id, tables());
+    if (!exists()) {
+      throw Errors.GROUP_ID_NOT_FOUND.exception(
+          "The group " + id + " has no members and no offsets");
+    }
+  }
+
+  /**
+   * Notes that members are about to read a table. It goes by the partitions that they have been
+   * assigned, since their leader may not have heard of a doubling yet.
+   */
+  void beginIfAssigned(Topic topic) {
+    int partitions =
+        offsets.tables().contains(topic.name()) ? 0 : members().assignedPartitions(topic.name());
+    if (partitions > 0) {
+      offsets.begin(topic, Math.min(partitions, topic.partitions()));
+    }
+  }
+
+  /** Throws unless offsets may be committed so. A client that is no member gives generation -1. */
+  void requireMayCommit(Sender sender, OffsetCommitRequestData request) {
+    requireAccess(sender, request.memberId());
+    if (request.generationIdOrMemberEpoch() < 0 && members().isEmpty()) {
+      return;
+    }
+    members()
+        .requireMayCommit(
+            request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
+    // Commits have no sequence numbers. One that the network has held up on a connection that the
+    // member has since given up would undo later ones.
+    if (links.get(request.memberId()) instanceof Sender.Link newest
+        && sender.link().isOlderThan(newest)) {
+      throw new StaleConnectionException();
+    }
+    links.put(request.memberId(), sender.link());
+  }
+
+  /**
+   * Takes in what a lookup has found. The readers of a table that has been dropped and made again
+   * must join anew, or they would read and commit in the new table at the old one's offsets.
+   */
+  void observe(Collection<Topic> topics) {
+    for (Topic topic : topics) {
+      if (offsets.forgetPredecessor(topic)) {
+        members().evictReadersOf(topic.name());
+      }
+    }
+  }
+
+  /** Forgets what was kept for members that have gone. */
+  void tidy() {
+    offsets.forgetUnread(members()::tables);
+    links.keySet().removeIf(member -> members().tablesOf(member).isEmpty());
+  }
+}

@@ -1,0 +1,106 @@
+package dev.firth.kafka.group;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
+import dev.firth.runtime.Loop;
+import dev.firth.runtime.SharedReads;
+import dev.firth.store.Listed;
+import dev.firth.store.Storage;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Answers ListGroups from the records on the store. Clients ask every broker and add the answers
+ * up, so each lists its own share of the groups, whether or not it coordinates them.
+ */
+final class GroupList {
+  /** What is kept of a record, so that it is read again only once it has changed. */
+  private record Summary(String etag, boolean exists, ListedGroup listed, Set<String> tables) {}
+
+  private final Loop loop;
+  private final Storage storage;
+  private final Predicate<String> share;
+  private final SharedReads<String, List<Summary>> reads = new SharedReads<>(this::readAll);
+  private Map<String, Summary> known = Map.of();
+
+  GroupList(Loop loop, Storage storage, Predicate<String> share) {
+    this.loop = loop;
+    this.storage = storage;
+    this.share = share;
+  }
+
+  CompletableFuture<ListGroupsResponseData> list(Sender sender, ListGroupsRequestData request) {
+    return reads
+        .read(GroupRecord.PREFIX)
+        .thenApply(
+            all ->
+                all.stream()
+                    .filter(
+                        group ->
+                            group.exists()
+                                && sender.mayUse(group.listed().groupId(), group.tables()))
+                    .map(Summary::listed)
+                    .filter(group -> passes(request.statesFilter(), group.groupState()))
+                    .filter(group -> passes(request.typesFilter(), group.groupType()))
+                    .toList())
+        .thenApply(new ListGroupsResponseData()::setGroups)
+        .exceptionally(
+            failure ->
+                new ListGroupsResponseData()
+                    .setErrorCode(Errors.forException(GroupErrors.of(failure)).code()));
+  }
+
+  private static boolean passes(List<String> filter, String value) {
+    return filter.isEmpty() || filter.stream().anyMatch(value::equalsIgnoreCase);
+  }
+
+  private CompletableFuture<List<Summary>> readAll(String prefix) {
+    Gate loads = new Gate(GroupLimits.LOADS_AT_ONCE);
+    return storage
+        .list(prefix)
+        .thenApply(
+            all ->
+                all.stream()
+                    .filter(object -> GroupRecord.groupOf(object.key()).filter(share).isPresent())
+                    .toList())
+        .thenCompose(own -> Futures.map(own, object -> summarize(object, loads)))
+        .thenApply(
+            summaries -> {
+              known =
+                  summaries.stream()
+                      .collect(
+                          Collectors.toMap(s -> s.listed().groupId(), s -> s, (first, _) -> first));
+              return summaries;
+            });
+  }
+
+  private CompletableFuture<Summary> summarize(Listed object, Gate loads) {
+    String id = GroupRecord.groupOf(object.key()).orElseThrow();
+    if (known.get(id) instanceof Summary summary && summary.etag().equals(object.etag())) {
+      return completedFuture(summary);
+    }
+    return loads
+        .run(1, () -> StoredGroup.load(loop, storage, object.key()))
+        .thenApply(
+            loaded -> {
+              Group group = Group.viewOf(id, loaded.record().state());
+              ListedGroup listed =
+                  new ListedGroup()
+                      .setGroupId(id)
+                      .setProtocolType(group.members().protocolType())
+                      .setGroupState(group.members().state().toString())
+                      .setGroupType(group.members().type().toString());
+              return new Summary(object.etag(), group.exists(), listed, group.tables());
+            });
+  }
+}

@@ -1,0 +1,59 @@
+package dev.firth.kafka.group;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.firth.tables.head.Keys;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one object that holds a group. Its conditional swap both checks a member's generation and
+ * commits its offsets, so two nodes that both think that they coordinate the group do no harm.
+ *
+ * @param counter rises with every swap
+ * @param coordinator the incarnation that wrote it
+ */
+record GroupRecord(int format, long counter, String nonce, String coordinator, State state) {
+  static final int FORMAT = 1;
+  static final String PREFIX = "groups/";
+
+  /** It also keeps the IDs "." and ".." from being read as paths. */
+  private static final String SUFFIX = ".json";
+
+  /** What a group that was never used stands for. */
+  static final GroupRecord ABSENT =
+      new GroupRecord(FORMAT, 0, "", "", new State(null, null, Map.of()));
+
+  /**
+   * The members, under at most one of Kafka's two protocols, and the offsets.
+   *
+   * @param tables by name
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record State(
+      ClassicMembership.@Nullable Saved classic,
+      ConsumerMembership.@Nullable Saved consumer,
+      Map<String, Offsets.Table> tables) {}
+
+  GroupRecord {
+    if (format != FORMAT) {
+      throw new IllegalArgumentException("This Firth cannot read a group of format " + format);
+    }
+  }
+
+  static String key(String group) {
+    String name = Keys.escape(group) + SUFFIX;
+    if (group.isEmpty() || name.length() > Keys.NAME_BYTES) {
+      throw Errors.INVALID_GROUP_ID.exception(
+          "A group's ID has 1 to 250 bytes, of which each but A-Z, a-z, 0-9, _, - and . counts as three");
+    }
+    return PREFIX + name;
+  }
+
+  static Optional<String> groupOf(String key) {
+    return key.endsWith(SUFFIX)
+        ? Optional.of(Keys.unescape(key.substring(PREFIX.length(), key.length() - SUFFIX.length())))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,43 @@
+package dev.firth.kafka.group;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.GroupType;
+import org.jspecify.annotations.Nullable;
+
+/** A group's members under one of Kafka's two protocols. It does no I/O and sets no timer. */
+sealed interface Membership permits ClassicMembership, ConsumerMembership {
+  /** The size of a member in the record, apart from its text and its partitions. */
+  int MEMBER_BYTES = 256;
+
+  boolean isEmpty();
+
+  GroupState state();
+
+  GroupType type();
+
+  String protocolType();
+
+  /** The tables that any member subscribes to, and may read. */
+  Set<String> tables();
+
+  /** Those of one member, if it is one. */
+  Optional<List<String>> tablesOf(String memberId);
+
+  /** How many of a table's partitions were known when they were last assigned, if any were. */
+  int assignedPartitions(String table);
+
+  /** Throws unless this member may commit offsets now. */
+  void requireMayCommit(String memberId, @Nullable String instanceId, int generation);
+
+  /** Removes a member. An administrator names a static one by its instance ID alone. */
+  void remove(String memberId, @Nullable String instanceId);
+
+  /** Removes the members that subscribe to a table. They lose their partitions and join again. */
+  void evictReadersOf(String table);
+
+  /** Removes the members whose time is up, and tells whether anything has changed. */
+  boolean expire();
+}

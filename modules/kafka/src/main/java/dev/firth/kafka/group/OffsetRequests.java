@@ -1,0 +1,180 @@
+package dev.firth.kafka.group;
+
+import dev.firth.kafka.group.Offsets.Committed;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that commit, fetch and delete a group's offsets. */
+final class OffsetRequests {
+  private static final Committed NO_OFFSET = new Committed(OffsetFetchResponse.INVALID_OFFSET, "");
+
+  private final Topics topics;
+
+  OffsetRequests(Topics topics) {
+    this.topics = topics;
+  }
+
+  CompletableFuture<OffsetCommitResponseData> commit(
+      Coordinator coordinator, Sender sender, OffsetCommitRequestData request) {
+    return coordinator.unlessTakingOver(
+        () ->
+            coordinator.apply(
+                topics.lookUp(
+                    sender, request.topics().stream().map(OffsetCommitRequestTopic::name)),
+                found -> commit(coordinator.group(), sender, request, found)));
+  }
+
+  private static OffsetCommitResponseData commit(
+      Group group, Sender sender, OffsetCommitRequestData request, Map<String, Topic> found) {
+    group.requireMayCommit(sender, request);
+    OffsetCommitResponseData answer = new OffsetCommitResponseData();
+    for (OffsetCommitRequestTopic asked : request.topics()) {
+      var results = new OffsetCommitResponseTopic().setName(asked.name());
+      answer.topics().add(results);
+      for (OffsetCommitRequestPartition partition : asked.partitions()) {
+        int index = partition.partitionIndex();
+        Committed committed =
+            new Committed(partition.committedOffset(), partition.committedMetadata());
+        short code =
+            GroupErrors.codeOf(
+                () ->
+                    group
+                        .offsets()
+                        .commit(require(sender, found, asked.name(), index), index, committed));
+        results
+            .partitions()
+            .add(new OffsetCommitResponsePartition().setPartitionIndex(index).setErrorCode(code));
+      }
+    }
+    return answer;
+  }
+
+  /** The request is for one group. Without topics it asks for all that the sender may read. */
+  CompletableFuture<OffsetFetchResponseData> fetch(
+      Coordinator coordinator, Sender sender, OffsetFetchRequestData request) {
+    Group group = coordinator.group();
+    List<OffsetFetchRequestTopics> asked =
+        ((OffsetFetchRequest) Messages.wrap(request, sender.version()))
+            .groups()
+            .getFirst()
+            .topics();
+    Stream<String> names =
+        asked == null
+            ? group.offsets().tables().stream()
+            : asked.stream().map(OffsetFetchRequestTopics::name);
+    return coordinator.apply(
+        topics.lookUp(sender, names),
+        found -> {
+          found.values().forEach(group::beginIfAssigned);
+          var answer = new OffsetFetchResponseGroup().setGroupId(group.id());
+          for (OffsetFetchRequestTopics topic : asked == null ? allOf(group, found) : asked) {
+            answer.topics().add(fetch(group, sender, topic, found.get(topic.name())));
+          }
+          return new OffsetFetchResponse.Builder(answer).build(sender.version()).data();
+        });
+  }
+
+  private static OffsetFetchResponseTopics fetch(
+      Group group, Sender sender, OffsetFetchRequestTopics asked, @Nullable Topic topic) {
+    var results = new OffsetFetchResponseTopics().setName(asked.name());
+    Errors error = sender.mayRead(asked.name()) ? Errors.NONE : Errors.TOPIC_AUTHORIZATION_FAILED;
+    for (int index : new LinkedHashSet<>(asked.partitionIndexes())) {
+      Committed committed =
+          topic == null ? NO_OFFSET : group.offsets().find(topic, index).orElse(NO_OFFSET);
+      results
+          .partitions()
+          .add(
+              new OffsetFetchResponsePartitions()
+                  .setPartitionIndex(index)
+                  .setCommittedOffset(committed.offset())
+                  .setMetadata(committed.metadata())
+                  .setErrorCode(error.code()));
+    }
+    return results;
+  }
+
+  private static List<OffsetFetchRequestTopics> allOf(Group group, Map<String, Topic> found) {
+    return found.values().stream()
+        .map(
+            topic ->
+                new OffsetFetchRequestTopics()
+                    .setName(topic.name())
+                    .setPartitionIndexes(
+                        IntStream.range(0, topic.partitions())
+                            .filter(index -> group.offsets().find(topic, index).isPresent())
+                            .boxed()
+                            .toList()))
+        .filter(topic -> !topic.partitionIndexes().isEmpty())
+        .toList();
+  }
+
+  CompletableFuture<OffsetDeleteResponseData> delete(
+      Coordinator coordinator, Sender sender, OffsetDeleteRequestData request) {
+    return coordinator.unlessTakingOver(
+        () -> coordinator.apply(() -> delete(coordinator.group(), sender, request)));
+  }
+
+  /** It looks up no table, so that the offsets in a dropped one can be deleted too. */
+  private static OffsetDeleteResponseData delete(
+      Group group, Sender sender, OffsetDeleteRequestData request) {
+    group.requireExists(sender);
+    Set<String> subscribed = group.members().tables();
+    OffsetDeleteResponseData answer = new OffsetDeleteResponseData();
+    for (OffsetDeleteRequestTopic asked : request.topics()) {
+      var results = new OffsetDeleteResponseTopic().setName(asked.name());
+      answer.topics().add(results);
+      Errors error =
+          subscribed.contains(asked.name()) ? Errors.GROUP_SUBSCRIBED_TO_TOPIC : Errors.NONE;
+      for (OffsetDeleteRequestPartition partition : asked.partitions()) {
+        if (error == Errors.NONE) {
+          group.offsets().delete(asked.name(), partition.partitionIndex());
+        }
+        results
+            .partitions()
+            .add(
+                new OffsetDeleteResponsePartition()
+                    .setPartitionIndex(partition.partitionIndex())
+                    .setErrorCode(error.code()));
+      }
+    }
+    return answer;
+  }
+
+  private static Topic require(
+      Sender sender, Map<String, Topic> found, String name, int partition) {
+    if (found.get(name) instanceof Topic topic && topic.has(partition)) {
+      return topic;
+    }
+    throw (sender.mayRead(name)
+            ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+            : Errors.TOPIC_AUTHORIZATION_FAILED)
+        .exception();
+  }
+}

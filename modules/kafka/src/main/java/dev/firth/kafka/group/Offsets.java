@@ -1,0 +1,129 @@
+package dev.firth.kafka.group;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** A group's committed offsets. They belong to a table's UUID, and end with that table. */
+final class Offsets {
+  /** The size of an offset or a table in the record, apart from its text. */
+  private static final int ENTRY_BYTES = 64;
+
+  record Committed(long offset, @JsonInclude(JsonInclude.Include.NON_EMPTY) String metadata) {
+    Committed {
+      metadata = requireNonNullElse(metadata, "");
+    }
+  }
+
+  /**
+   * The offsets in one table.
+   *
+   * @param partitions how many it had when the group began to read it
+   */
+  record Table(UUID uuid, int partitions, SortedMap<Integer, Committed> offsets) {
+    Table copy() {
+      return new Table(uuid, partitions, new TreeMap<>(offsets));
+    }
+  }
+
+  private final Map<String, Table> tables;
+  private final Room room;
+
+  Offsets(Map<String, Table> saved, Room room) {
+    this.tables = copy(saved);
+    this.room = room;
+  }
+
+  Map<String, Table> save() {
+    return copy(tables);
+  }
+
+  Set<String> tables() {
+    return Collections.unmodifiableSet(tables.keySet());
+  }
+
+  /** Forgets an earlier table of this one's name, and tells whether there was one. */
+  boolean forgetPredecessor(Topic topic) {
+    return tables.get(topic.name()) instanceof Table known
+        && !known.uuid().equals(topic.uuid())
+        && tables.remove(topic.name(), known);
+  }
+
+  /**
+   * Notes that the group reads this table, of which it knows so many partitions, if that is new.
+   */
+  void begin(Topic topic, int partitions) {
+    if (!tables.containsKey(topic.name())) {
+      room.take(2L * ENTRY_BYTES + topic.name().length(), Errors.INVALID_COMMIT_OFFSET_SIZE);
+      tables.put(
+          topic.name(),
+          new Table(topic.uuid(), Math.max(partitions, topic.firstPartitions()), new TreeMap<>()));
+    }
+  }
+
+  void commit(Topic topic, int partition, Committed committed) {
+    if (committed.metadata().length() > GroupLimits.METADATA_CHARS) {
+      throw Errors.OFFSET_METADATA_TOO_LARGE.exception();
+    }
+    begin(topic, topic.partitions());
+    Map<Integer, Committed> offsets = requireNonNull(tables.get(topic.name())).offsets();
+    room.take(bytes(committed) - bytes(offsets.get(partition)), Errors.INVALID_COMMIT_OFFSET_SIZE);
+    offsets.put(partition, committed);
+  }
+
+  /**
+   * Where the group goes on. In a partition that was added after it began to read the table, that
+   * is the first row: given no offset, a client that is set to "latest" would skip rows there.
+   */
+  Optional<Committed> find(Topic topic, int partition) {
+    Table table = tables.get(topic.name());
+    if (table == null || !topic.has(partition)) {
+      return Optional.empty();
+    }
+    Committed committed = table.offsets().get(partition);
+    return committed == null && partition >= table.partitions()
+        ? Optional.of(new Committed(topic.starts().get(partition), ""))
+        : Optional.ofNullable(committed);
+  }
+
+  void delete(String topic, int partition) {
+    if (tables.get(topic) instanceof Table table) {
+      table.offsets().remove(partition);
+    }
+  }
+
+  /** Forgets the tables in which nothing is committed, unless they are subscribed to. */
+  void forgetUnread(Supplier<Set<String>> subscribed) {
+    if (tables.values().stream().anyMatch(table -> table.offsets().isEmpty())) {
+      Set<String> kept = subscribed.get();
+      tables
+          .entrySet()
+          .removeIf(e -> e.getValue().offsets().isEmpty() && !kept.contains(e.getKey()));
+    }
+  }
+
+  void clear() {
+    tables.clear();
+  }
+
+  private static long bytes(@Nullable Committed committed) {
+    return committed == null ? 0 : (long) ENTRY_BYTES + committed.metadata().length();
+  }
+
+  private static Map<String, Table> copy(Map<String, Table> from) {
+    Map<String, Table> to = new TreeMap<>(from);
+    to.replaceAll((_, table) -> table.copy());
+    return to;
+  }
+}

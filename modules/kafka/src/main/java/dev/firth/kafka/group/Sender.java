@@ -1,0 +1,37 @@
+package dev.firth.kafka.group;
+
+import dev.firth.runtime.api.Access;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import java.util.Collection;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Who sent a request, in which version, and over which connection. */
+record Sender(short version, String clientId, String host, Access access, Link link) {
+  /** A connection to a process, whose later connections have higher numbers. */
+  record Link(String process, long number) {
+    boolean isOlderThan(Link other) {
+      return process.equals(other.process) && number < other.number;
+    }
+  }
+
+  boolean mayRead(String topic) {
+    try {
+      return access.allows(Access.Scope.READ, TableName.parse(topic));
+    } catch (FirthException notATableName) {
+      return access.allows(Access.Scope.READ, null);
+    }
+  }
+
+  /** Whether it may use a group, if that has only these tables. */
+  boolean mayUse(String group, Collection<String> tables) {
+    return access.allowsGroup(group) && tables.stream().allMatch(this::mayRead);
+  }
+
+  void requireMayUse(String group, Collection<String> tables) {
+    if (!mayUse(group, tables)) {
+      throw Errors.GROUP_AUTHORIZATION_FAILED.exception(
+          "The token must allow the group, and have the scope 'read' on all the group's tables");
+    }
+  }
+}

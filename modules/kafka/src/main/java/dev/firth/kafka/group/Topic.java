@@ -1,0 +1,20 @@
+package dev.firth.kafka.group;
+
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * A streaming table, as groups need to know it.
+ *
+ * @param firstPartitions how many it had before any doubling
+ * @param starts each partition's first offset, which is above 0 only if a doubling has added it
+ */
+record Topic(String name, UUID uuid, int firstPartitions, List<Long> starts) {
+  int partitions() {
+    return starts.size();
+  }
+
+  boolean has(int partition) {
+    return partition >= 0 && partition < partitions();
+  }
+}

@@ -1,0 +1,223 @@
+package dev.firth.kafka.group;
+
+import static dev.firth.kafka.group.Requests.GROUP;
+import static dev.firth.kafka.group.Requests.TABLE;
+import static dev.firth.kafka.group.Requests.commit;
+import static dev.firth.kafka.group.Requests.fetch;
+import static dev.firth.kafka.group.Requests.heartbeat;
+import static dev.firth.kafka.group.Requests.join;
+import static dev.firth.kafka.group.Requests.leave;
+import static dev.firth.kafka.group.Requests.sender;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.api.Access;
+import dev.firth.server.auth.Caller;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+class CommittedOffsetsTest extends GroupStories {
+  private static final String KEY = "groups/alerts.json";
+
+  @Test
+  void aClientThatIsNoMemberCommitsOnlyWhileTheGroupIsEmpty() {
+    accept(commit(0, 5));
+    JoinGroupResponseData member = joinAlone();
+    expect(Errors.UNKNOWN_MEMBER_ID, commit(0, 6));
+    accept(leave(member.memberId()));
+    accept(commit(0, 2));
+    expect(Errors.UNKNOWN_TOPIC_OR_PARTITION, commit(4, 1));
+    assertThat(cluster.offsets(node, 0)).containsExactly(2L);
+  }
+
+  @Test
+  void commitsShareSwapsAndKeepTheirOrder() {
+    accept(commit(0, 0));
+    int puts = node.store.puts;
+    loop.await(
+        Futures.map(
+            LongStream.rangeClosed(1, 500).boxed().toList(),
+            offset -> cluster.send(node, commit(0, offset))));
+    assertThat(node.store.puts - puts).isBetween(1, 2);
+    assertThat(cluster.offsets(node, 0)).containsExactly(500L);
+  }
+
+  @Test
+  void aGroupThatReadsNothingPutsNothingAndAnEmptyOneCostsNothing() {
+    assertThat(cluster.offsets(node, 0)).containsExactly(-1L);
+    assertThat(node.store.puts).isZero();
+
+    JoinGroupResponseData member = joinAlone();
+    accept(commit(member, 0, 1));
+    loop.advance(6_000);
+    int puts = node.store.puts;
+    for (int i = 0; i < 10; i++) {
+      accept(heartbeat(member));
+      accept(commit(member, 0, 1));
+      loop.advance(3_000);
+    }
+    assertThat(node.store.puts).isEqualTo(puts);
+
+    accept(leave(member.memberId()));
+    int reads = node.store.reads;
+    loop.advance(600_000);
+    assertThat(node.store.reads).isEqualTo(reads);
+  }
+
+  @Test
+  void aCoordinatorThatWakesGivesNoStaleOffsetAndTakesNoCommit() {
+    JoinGroupResponseData member = joinAlone();
+    accept(commit(member, 0, 5));
+    SimulatedNode old = failOver();
+    var staleFetch = cluster.send(old, fetch(List.of(0)));
+    accept(heartbeat(member));
+    accept(commit(member, 0, 9));
+
+    old.wake();
+    assertThat(Requests.error(loop.await(staleFetch))).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(cluster.error(old, commit(member, 0, 7))).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(cluster.offsets(node, 0)).containsExactly(9L);
+  }
+
+  @Test
+  void aCommitThatCameBeforeATakeoverMustBeSentAgain() {
+    accept(commit(0, 9));
+    failOver();
+    expect(Errors.COORDINATOR_LOAD_IN_PROGRESS, commit(0, 7));
+    assertThat(cluster.offsets(node, 0)).containsExactly(9L);
+    accept(commit(0, 10));
+  }
+
+  @Test
+  void aLateCommitFromAnAbandonedConnectionUndoesNothing() {
+    JoinGroupResponseData member = joinAlone();
+    var late = commit(member, 0, 7);
+    assertThat(cluster.error(node, sender(late, Access.OPEN, 2), commit(member, 0, 9)))
+        .isEqualTo(Errors.NONE);
+    assertThat(cluster.error(node, sender(late, Access.OPEN, 1), late))
+        .isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(cluster.offsets(node, 0)).containsExactly(9L);
+  }
+
+  @Test
+  void aCommitIsToldToRetryInTimeWhileTheStoreIsOut() {
+    accept(commit(0, 1));
+    node.store.failing = 1;
+    long sinceMs = loop.nowMs();
+    expect(Errors.COORDINATOR_NOT_AVAILABLE, commit(0, 2));
+    assertThat(loop.nowMs() - sinceMs).isLessThan(5_000);
+  }
+
+  @Test
+  void aTableThatIsMadeAgainHasNoOffsetsAndItsReadersStartOver() {
+    JoinGroupResponseData member = joinAlone();
+    accept(commit(member, 0, 1_000));
+    cluster.create(TABLE, 4);
+    expect(Errors.UNKNOWN_MEMBER_ID, commit(member, 0, 1_001));
+    assertThat(cluster.offsets(node, 0)).containsExactly(-1L);
+  }
+
+  @Test
+  void partitionsThatAreAddedLaterAreReadFromTheirFirstRow() {
+    joinAlone();
+    // The leader has assigned four partitions, and has not heard of this.
+    cluster.doubleAt(70);
+    assertThat(cluster.offsets(node, 0)).containsExactly(-1L);
+    failOver();
+    assertThat(cluster.offsets(node, 3, 4, 7)).containsExactly(-1L, 70L, 70L);
+  }
+
+  @Test
+  void aGroupThatIsYoungerThanADoublingChoosesItsOwnStart() {
+    cluster.doubleAt(70);
+    accept(commit(0, 80));
+    assertThat(cluster.offsets(node, 4)).containsExactly(-1L);
+  }
+
+  @Test
+  void offsetsAndGroupsAreDeletedOnlyWhileNobodyReads() {
+    var deleteOffset = new OffsetDeleteRequestData().setGroupId(GROUP);
+    deleteOffset
+        .topics()
+        .add(
+            new OffsetDeleteRequestTopic()
+                .setName(TABLE)
+                .setPartitions(List.of(new OffsetDeleteRequestPartition())));
+    var deleteGroup = new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP));
+    JoinGroupResponseData member = joinAlone();
+    accept(commit(member, 0, 1));
+    accept(commit(member, 1, 2));
+    expect(Errors.GROUP_SUBSCRIBED_TO_TOPIC, deleteOffset);
+    expect(Errors.NON_EMPTY_GROUP, deleteGroup);
+
+    accept(leave(member.memberId()));
+    accept(deleteOffset);
+    assertThat(cluster.offsets(node, 0, 1)).containsExactly(-1L, 2L);
+    accept(deleteGroup);
+    assertThat(cluster.offsets(node, 1)).containsExactly(-1L);
+    expect(Errors.GROUP_ID_NOT_FOUND, deleteGroup);
+  }
+
+  @Test
+  void aLostOrOlderRecordStopsTheGroupUntilItIsBack() {
+    accept(commit(0, 1));
+    byte[] older = cluster.store.get(KEY).join().orElseThrow().bytes();
+    accept(commit(0, 2));
+    byte[] newest = cluster.store.get(KEY).join().orElseThrow().bytes();
+    loop.advance(6_000);
+
+    cluster.store.delete(List.of(KEY)).join();
+    expect(Errors.NOT_COORDINATOR, fetch(List.of(0)));
+    expect(Errors.COORDINATOR_NOT_AVAILABLE, fetch(List.of(0)));
+    cluster.store.put(KEY, Unpooled.wrappedBuffer(older)).join();
+    expect(Errors.COORDINATOR_NOT_AVAILABLE, fetch(List.of(0)));
+    assertThat(node.storage.damage().findings()).map(finding -> finding.key()).containsExactly(KEY);
+
+    cluster.store.put(KEY, Unpooled.wrappedBuffer(newest)).join();
+    assertThat(cluster.offsets(node, 0)).containsExactly(2L);
+  }
+
+  @Test
+  void aGroupIsClosedToTokensThatLackItsNameOrItsTables() {
+    accept(commit(0, 1));
+    assertThat(as(Access.Scope.READ, "fleet.*", "al*", commit(0, 2))).isEqualTo(Errors.NONE);
+    assertThat(as(Access.Scope.READ, "lab.*", "*", fetch(List.of(0))))
+        .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+    assertThat(
+            List.of(
+                as(Access.Scope.WRITE, "*", "*", Requests.find()),
+                as(Access.Scope.READ, "*", "alert", commit(0, 3)),
+                as(Access.Scope.READ, "lab.*", "*", commit(0, 3)),
+                as(Access.Scope.READ, "lab.*", "*", join("", "lab.runs")),
+                as(
+                    Access.Scope.READ,
+                    "lab.*",
+                    "*",
+                    new DescribeGroupsRequestData().setGroups(List.of(GROUP))),
+                as(
+                    Access.Scope.READ,
+                    "lab.*",
+                    "*",
+                    new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP)))))
+        .containsOnly(Errors.GROUP_AUTHORIZATION_FAILED);
+    assertThat(cluster.offsets(node, 0)).containsExactly(2L);
+  }
+
+  private Errors as(Access.Scope scope, String tables, String groups, ApiMessage request) {
+    Caller caller =
+        new Caller(
+            Set.of(scope), List.of(tables), List.of(groups), null, false, Caller.NEVER, null);
+    return cluster.error(node, sender(request, caller, 0), request);
+  }
+}
