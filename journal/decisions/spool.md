@@ -17,7 +17,7 @@ These were settled by reasoning. The rivals were not built.
 | A write that is given up | Its session takes nothing more, and a new one starts from the oldest | Going on once the caller is told: a pipelining sender could pass the gap |
 | A refusal | Set aside, once a write of no rows shows that the token and the table are well | By its code alone: a wrong token would set the whole backlog aside |
 | Compression | Always from a spool, and else a setting. Java has gzip, and Python zstd | A codec as a new dependency |
-| Rows that a table adds or rescues | Sent alone, as JSON over HTTP | Doing the node's work again in both clients |
+| Rows that a table adds or rescues | Sent alone, as JSON over HTTP (since [replaced](typed-json.md)) | Doing the node's work again in both clients |
 
 ## Faults
 

@@ -12,6 +12,7 @@ from typing import Any
 from urllib.parse import quote, urlsplit
 
 from firth._errors import FirthError, from_json, unavailable
+from firth._json import MEDIA_TYPE
 from firth._nodes import NETWORK_ERRORS, Dial, Nodes, head_start_s
 from firth._timeouts import HANDOFF_S, OVERDUE_S, SILENT_S, backoff_s, patience_s
 
@@ -102,7 +103,7 @@ class Cluster:
         return self._exchange("GET", path, None, SILENT_S, Counter())
 
     def post_lines_once(self, path: str, lines: bytes) -> Any:
-        headers = {"content-type": "application/x-ndjson", "content-encoding": "gzip"}
+        headers = {"content-type": MEDIA_TYPE, "content-encoding": "gzip"}
         packed = gzip.compress(lines, compresslevel=1)
         return self._exchange("POST", path, packed, self.give_up_after_s, Counter(), headers)
 

@@ -1,110 +1,95 @@
-"""Prints dicts as JSON, and the same ones always alike, since a bad row's bytes are compared."""
+"""Prints dicts as typed JSON, in which a value that JSON has no type for names its type.
+
+docs/stream-protocol.md has the format. The same dicts always give the same bytes, since those of a
+rescued row are compared in a retry.
+"""
 
 import base64
 import datetime
 import decimal
 import json
 import math
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Iterable
+from typing import Any, TypeGuard
 
 import pyarrow as pa
 
 from firth._schemas import former_names
 from firth._values import plain
 
-_NOT_IN_JSON = (bytes, datetime.date, datetime.time, decimal.Decimal)
+MEDIA_TYPE = "application/vnd.firth.typed-jsonl"
+_MARK = "\x7f"
+_encode = json.JSONEncoder(ensure_ascii=False).encode
 
 
 def as_lines(rows: list[Any], schema: pa.Schema) -> bytes:
+    """The schema decides only whether a list of pairs is a map."""
     row_type = pa.struct(schema)
-    lines = "".join(_text(row, row_type) + "\n" for row in plain(rows))
+    lines = "".join(_json(row, row_type) + "\n" for row in plain(rows))
     return lines.encode(errors="backslashreplace")
 
 
-def untyped_field(rows: list[Any], schema: pa.Schema) -> str | None:
-    """The path of a field that has no column, and whose JSON would get one of another type."""
-    return next(_untyped_paths(plain(rows), pa.list_(pa.struct(schema)), ()), None)
-
-
-def _untyped_paths(value: Any, kind: pa.DataType | None, path: tuple[str, ...]) -> Iterator[str]:
-    """`kind` is None inside a new field."""
-    if isinstance(kind, pa.MapType):
-        entries = list(value.items()) if isinstance(value, dict) else value
-        for entry in entries if isinstance(entries, list | tuple) else ():
-            if isinstance(entry, tuple) and len(entry) == 2:
-                yield from _untyped_paths(entry[1], kind.item_type, (*path, str(entry[0])))
-    elif isinstance(value, dict) and (kind is None or isinstance(kind, pa.StructType)):
-        types = _field_types(kind)
-        for name, item in value.items():
-            yield from _untyped_paths(item, types.get(name), (*path, str(name)))
-    elif isinstance(value, list | tuple) and (kind is None or hasattr(kind, "value_type")):
-        for item in value:
-            yield from _untyped_paths(item, getattr(kind, "value_type", None), path)
-    elif kind is None and isinstance(value, _NOT_IN_JSON):
-        yield ".".join(path)
-
-
-def _text(value: Any, kind: pa.DataType | None) -> str:
+def _json(value: Any, kind: pa.DataType | None) -> str:
     if isinstance(value, dict):
         return _object(value.items(), kind)
-    if isinstance(value, list | tuple):
-        if isinstance(kind, pa.MapType) and all(
-            isinstance(e, tuple) and len(e) == 2 for e in value
-        ):
-            return _object(value, kind)
-        element = getattr(kind, "value_type", None)
-        return f"[{','.join(_text(item, element) for item in value)}]"
-    if kind is not None and (label := _misread_kind(value, kind)):
-        # No such column takes an object, so the node finds the row bad.
-        return f'{{"{label}":{_scalar(value)}}}'
-    return _scalar(value)
+    if not isinstance(value, list | tuple):
+        return _scalar(value)
+    if isinstance(kind, pa.MapType) and is_pairs(value):
+        return _object(value, kind)
+    element = getattr(kind, "value_type", None)
+    return f"[{','.join(_json(item, element) for item in value)}]"
 
 
-def _misread_kind(value: Any, column: pa.DataType) -> str | None:
-    """What the value is, if the column would take its JSON for another value."""
-    match value:
-        case bytes() if pa.types.is_string(column):
-            return "bytes"
-        case str() if pa.types.is_binary(column) or pa.types.is_fixed_size_binary(column):
-            return "text"
-        case datetime.datetime() if pa.types.is_timestamp(column):
-            return "time" if (value.tzinfo is None) != (column.tz is None) else None
-        case int() if value and pa.types.is_floating(column):
-            significant_bits = (value // (value & -value)).bit_length()
-            return "integer" if significant_bits > (24 if column == pa.float32() else 53) else None
-    return None
+def is_pairs(value: Any) -> TypeGuard[list[tuple[Any, Any]]]:
+    """Whether it is a map in the form that pyarrow gives."""
+    return isinstance(value, list) and all(isinstance(e, tuple) and len(e) == 2 for e in value)
 
 
-def _object(entries: Any, kind: pa.DataType | None) -> str:
-    types = _field_types(kind)
-    item_type = getattr(kind, "item_type", None)
-    members = (
-        _quoted(_text(name, None)) + ":" + _text(item, types.get(name, item_type))
-        for name, item in entries
-    )
+def _object(entries: Iterable[tuple[Any, Any]], kind: pa.DataType | None) -> str:
+    key_type = getattr(kind, "key_type", None)
+    members = []
+    for key, item in entries:
+        item_type = _member_type(kind, key) if isinstance(item, dict | list | tuple) else None
+        members.append(f"{_name(key, key_type)}:{_json(item, item_type)}")
     return "{" + ",".join(sorted(members)) + "}"
 
 
-def _field_types(kind: pa.DataType | None) -> dict[str, pa.DataType]:
-    fields = kind if isinstance(kind, pa.StructType) else []
-    return {name: field.type for field in fields for name in (field.name, *former_names(field))}
+def _member_type(kind: pa.DataType | None, name: Any) -> pa.DataType | None:
+    if not isinstance(kind, pa.StructType):
+        return getattr(kind, "item_type", None)
+    return next((f.type for f in kind if name == f.name or name in former_names(f)), None)
+
+
+def _name(key: Any, kind: pa.DataType | None) -> str:
+    """JSON's names are strings, so a key that is none goes as its JSON inside one."""
+    text = _json(key, kind)
+    return text if text.startswith('"') else _labelled("json", _encode(text)[1:-1])
 
 
 def _scalar(value: Any) -> str:
     match value:
-        case float() if not math.isfinite(value):
-            return _quoted(json.dumps(value))
-        case None | bool() | int() | float() | str():
-            return json.dumps(value, ensure_ascii=False)
-        case decimal.Decimal() if value.is_finite():
-            return str(value)
+        case str():
+            # The mark stands unescaped only before a type's name.
+            text = _encode(value).replace(_MARK, "\\u007f")
+            return _labelled("string", text[1:-1]) if value.startswith(_MARK) else text
+        case None | bool():
+            return _encode(value)
+        case int():
+            return str(decimal.Decimal(value))  # str alone refuses over 4,300 digits.
+        case float():
+            return repr(value) if math.isfinite(value) else _labelled("double", _encode(value))
+        case decimal.Decimal():
+            return _labelled("decimal", str(value))
         case bytes():
-            return _quoted(base64.b64encode(value).decode())
-        case datetime.date() | datetime.time():
-            return _quoted(value.isoformat())
-    return _quoted(str(value))
+            return _labelled("binary", base64.b64encode(value).decode())
+        case datetime.datetime():
+            return _labelled("timestamptz" if value.tzinfo else "timestamp", value.isoformat())
+        case datetime.date():
+            return _labelled("date", value.isoformat())
+        case datetime.time():
+            return _labelled("time", value.isoformat())
+    return _labelled("uuid", str(value))  # `plain` leaves no other type.
 
 
-def _quoted(text: str) -> str:
-    return text if text.startswith('"') else json.dumps(text)
+def _labelled(kind: str, escaped: str) -> str:
+    return f'"{_MARK}{kind}:{escaped}"'

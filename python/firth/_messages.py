@@ -57,22 +57,28 @@ def ask(fields: Mapping[str, int]) -> bytes:
     return _frame(_field(_METADATA, json.dumps(fields).encode()))
 
 
-def batch(
-    write_id: str, rows: pa.RecordBatch, compress: bool = False
+def write(
+    write_id: str, rows: pa.RecordBatch | bytes, compress: bool = False
 ) -> Iterator[bytes | memoryview]:
     """A write's frames, in pieces: its dictionaries, if it has any, and then its rows."""
+    named = _field(_METADATA, write_id.encode())
+    if isinstance(rows, bytes):
+        yield from _pieces(named, memoryview(rows), compress)
+        return
     for message in list(pa.ipc.MessageReader.open_stream(serialized(rows)))[1:]:
         head = _field(_HEADER, message.metadata.to_pybytes())
         if message.type == "record batch":
-            head += _field(_METADATA, write_id.encode())
-        body = memoryview(message.body or b"").cast("B")
-        head += _varint(_BODY << 3 | 2) + _varint(len(body))
-        if compress:
-            packed = pa.compress(head + body, "zstd", asbytes=True)
-            if len(_ZSTD) + len(packed) < len(head) + len(body):
-                head, body = _ZSTD, memoryview(packed)
-        yield _PREFIX.pack(0, len(head) + len(body)) + head
-        yield body
+            head += named
+        yield from _pieces(head, memoryview(message.body or b"").cast("B"), compress)
+
+
+def _pieces(head: bytes, body: memoryview, compress: bool) -> tuple[bytes, memoryview]:
+    head += _varint(_BODY << 3 | 2) + _varint(len(body))
+    if compress:
+        packed = pa.compress(head + body, "zstd", asbytes=True)
+        if len(_ZSTD) + len(packed) < len(head) + len(body):
+            head, body = _ZSTD, memoryview(packed)
+    return _PREFIX.pack(0, len(head) + len(body)) + head, body
 
 
 def take_answers(received: bytearray) -> Iterator[Any]:

@@ -299,10 +299,6 @@ class Pipeline:
 
     def _send(self) -> None:
         while self._waiting and not self._asking:
-            if lines := self._waiting[0].lines:
-                if not self._sent and time.monotonic() >= self._open_at:
-                    self._post(self._waiting[0], lines)
-                break
             if not self._stream:
                 if time.monotonic() < self._open_at:
                     return
@@ -318,20 +314,8 @@ class Pipeline:
                 self._ask(self._stream)
                 return
             self._sent.append(self._waiting.popleft())
-            self._stream.send(write.id, write.batch, write.form)
+            self._stream.send(write.id, write.lines or write.batch, write.form)
         self._granted = 0
-
-    def _post(self, write: Write, lines: bytes) -> None:
-        """It goes over HTTP, so it keeps its place only by going alone."""
-        self._sent.append(self._waiting.popleft())
-        try:
-            answer = self._table.post(write.id, lines, write.compare_only)
-        except FirthError as error:
-            if error.retry or error.code in ("stale_table", "unauthenticated"):
-                raise
-            self._sent.popleft().fail(error)
-        else:
-            self._acknowledge(answer)
 
     def _compare_as_json(self, write: Write) -> Any:
         """Its first try may have gone as JSON, when it did not fit. Gives any acknowledgement."""

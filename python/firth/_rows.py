@@ -14,6 +14,7 @@ import pyarrow as pa
 
 from firth._errors import invalid
 from firth._frames import ArrowStream
+from firth._json import is_pairs
 from firth._schemas import former_names
 
 Rows: TypeAlias = ArrowStream | Mapping[str, Any] | Iterable[Mapping[str, Any]]
@@ -201,6 +202,7 @@ _SCALARS: list[tuple[Callable[[pa.DataType], bool], Any, Any, str]] = [
     (pa.types.is_integer, (int, numbers.Integral), bool, "an int"),
     (pa.types.is_string, str, (), "a str"),
     (pa.types.is_binary, bytes, (), "bytes"),
+    (pa.types.is_fixed_size_binary, bytes, (), "bytes"),
     (pa.types.is_date, datetime.date, datetime.datetime, "a date"),
 ]
 
@@ -284,7 +286,7 @@ def _items(value: object) -> Iterable[Any]:
 
 def _entries(value: Any) -> Iterable[Any]:
     """A map is a dict, or the list of pairs that pyarrow gives."""
-    if isinstance(value, list) and all(isinstance(e, tuple) and len(e) == 2 for e in value):
+    if is_pairs(value):
         return value
     return list(_require(value, Mapping, "a dict").items())
 

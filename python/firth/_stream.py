@@ -48,11 +48,12 @@ class Stream:
         self._thread = threading.Thread(target=self._run, name="firth-stream", daemon=True)
         self._thread.start()
 
-    def send(self, write_id: str, batch: pa.RecordBatch, form: _messages.Form) -> None:
+    def send(self, write_id: str, rows: pa.RecordBatch | bytes, form: _messages.Form) -> None:
+        """Bytes are typed JSON."""
         if form != self._form:
             self._form = form
             self._queued.append([_messages.new_schema(self._table.uuid, form)])
-        self._queued.append(_messages.batch(write_id, batch, self._table.cluster.compress))
+        self._queued.append(_messages.write(write_id, rows, self._table.cluster.compress))
         self._ring()
 
     def ask(self, fields: Mapping[str, int]) -> None:

@@ -4,8 +4,8 @@ from typing import Any
 import pyarrow as pa
 
 from firth._cluster import Cluster, segment
-from firth._errors import FirthError, invalid
-from firth._json import as_lines, untyped_field
+from firth._errors import FirthError
+from firth._json import as_lines
 from firth._rows import DictConverter
 from firth._schemas import to_arrow
 from firth._timeouts import SILENT_S
@@ -34,29 +34,22 @@ class Table:
         self._take(self._look_up(self.path))
 
     def convert(self, dicts: list[Any]) -> tuple[pa.Table, DictConverter]:
-        """Before it refuses the dicts, it asks whether the columns have changed."""
+        """Before it refuses the dicts, it asks whether the columns have changed.
+
+        If the table may take them anyway, it need not: a node will turn an outdated write back.
+        """
         converter = self.converter
         try:
             return converter.convert(dicts), converter
         except FirthError:
+            if self.takes_misfits:
+                raise
             self.reload()
         converter = self.converter
         return converter.convert(dicts), converter
 
     def as_lines(self, dicts: list[Any]) -> bytes:
         return as_lines(dicts, self.converter.schema)
-
-    def refusal_of(self, dicts: list[Any], misfit: FirthError) -> FirthError | None:
-        """Why dicts that do not fit may not go as JSON either, if they may not."""
-        if not self.takes_misfits:
-            return misfit
-        field = untyped_field(dicts, self.converter.schema) if self._adds_fields else None
-        if field is None:
-            return None
-        return invalid(
-            f"The new field '{field}' holds bytes, a time or a decimal, which would lose its type."
-            " Add the column with its type first"
-        )
 
     def has_rescued(self, write_id: str, dicts: list[Any]) -> bool:
         """Whether it took these dicts under this ID, by rules that it has since given up."""
@@ -120,7 +113,6 @@ class Table:
         # Whether the table adds or rescues what does not fit, and whether it ever may have.
         self.takes_misfits = any(rules.get(name, "refuse") != "refuse" for name in _MISFIT_RULES)
         self.has_had_rules = "rules" in description
-        self._adds_fields = rules.get("firth.unknown-fields") == "add"
         self.converter = DictConverter(
             to_arrow(schema), description["revision"], schema.get("checksum", 0)
         )

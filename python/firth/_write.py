@@ -6,6 +6,7 @@ from typing import Any
 import pyarrow as pa
 
 from firth._errors import FirthError, unavailable
+from firth._json import as_lines
 from firth._messages import Form, serialized
 from firth._receipt import Receipt
 from firth._rows import DictConverter, KeptDicts
@@ -14,6 +15,7 @@ from firth._table import Table
 _WRITE_BYTES = 32 << 20
 # Dictionaries, and the names in dicts, come on top of the rows.
 _WITH_EXTRAS_BYTES = 2 * _WRITE_BYTES
+_NO_BATCH = pa.record_batch({})
 
 
 def require_small(size: int, limit: int = _WITH_EXTRAS_BYTES) -> None:
@@ -55,7 +57,7 @@ class Write:
     # Whether it has been compared in its other roundings, and the acknowledgement if one matched.
     compared: bool = False
     duplicate: Any = None
-    # Dicts that no batch can carry are sent as JSON instead, for the node to add or rescue.
+    # Dicts that no batch can carry are sent as typed JSON, for the node to add or rescue.
     lines: bytes | None = None
 
     @classmethod
@@ -69,17 +71,18 @@ class Write:
         """Copies Arrow data, or checks and converts dicts. There must be a row."""
         revision, checksum, dicts = 0, 0, None
         if isinstance(rows, list):
+            converter = table.converter
             try:
                 converted, converter = table.convert(rows)
             except FirthError as misfit:
                 if misfit.code != "invalid":
                     raise
-                refusal = table.refusal_of(rows, misfit)
-                if refusal and not table.has_rescued(write_id, rows):
-                    raise refusal from None
-                lines = table.as_lines(rows)
-                require_small(size := len(lines), _WRITE_BYTES)
-                return cls(write_id, pa.record_batch({}), size, 0, 0, None, end, size, lines=lines)
+                if not (table.takes_misfits or table.has_rescued(write_id, rows)):
+                    raise
+                write = cls(write_id, _NO_BATCH, 0, 0, 0, dicts := KeptDicts(rows), end, 0)
+                write._print(rows, converter)
+                write.memory = write.size + dicts.size
+                return write
             revision, checksum = converter.revision, converter.checksum
             rows, dicts = converted, KeptDicts(rows)
         copy = copied_batch(rows)
@@ -104,24 +107,33 @@ class Write:
         is_current = (self.revision, self.checksum) == (converter.revision, converter.checksum)
         return bool(self.dicts) and not self.misfit and not is_current
 
-    def turn_to_json(self, table: Table) -> None:
-        if self.dicts:
-            self.lines, self.dicts = table.as_lines(self.dicts.rows()), None
+    def _print(self, rows: list[Any], converter: DictConverter) -> None:
+        lines = as_lines(rows, converter.schema)
+        require_small(len(lines), _WRITE_BYTES)
+        self.batch, self.lines, self.size = _NO_BATCH, lines, len(lines)
+        self.revision, self.checksum = converter.revision, converter.checksum
 
     def convert_again(self, table: Table) -> None:
         converter = table.converter
         if not self.dicts or not self._may_differ_in(converter):
             return
         try:
-            self.batch = converter.convert(self.dicts.rows()).combine_chunks().to_batches()[0]
+            self._convert(self.dicts.rows(), converter, table.takes_misfits)
+            self.compared = False
         except FirthError as misfit:
-            self.misfit = table.refusal_of(self.dicts.rows(), misfit)
-            if not self.misfit:
-                self.turn_to_json(table)
+            self.misfit = misfit
+
+    def _convert(self, rows: list[Any], converter: DictConverter, takes_misfits: bool) -> None:
+        try:
+            self.batch = converter.convert(rows).combine_chunks().to_batches()[0]
+        except FirthError:
+            # A table that has become strict may have rescued an earlier try.
+            if not (takes_misfits or self.lines):
+                raise
+            self._print(rows, converter)
             return
-        self.size = pa.ipc.get_record_batch_size(self.batch)
+        self.lines, self.size = None, pa.ipc.get_record_batch_size(self.batch)
         self.revision, self.checksum = converter.revision, converter.checksum
-        self.compared = False
 
     def fail(self, error: FirthError) -> None:
         """A refusal says nothing of an earlier try, and one of the token nothing of the write."""

@@ -15,6 +15,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Timeouts;
+import dev.firth.wire.TypedJson;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.ConnectException;
@@ -183,7 +184,7 @@ public final class Api {
     }
   }
 
-  /** Sends a write of JSON lines. */
+  /** Sends a write of {@link TypedJson}. */
   JsonNode postLines(String path, byte[] lines) {
     BodyPublisher packed = BodyPublishers.ofByteArray(Gzip.compress(ByteBuffer.wrap(lines)));
     return call("POST", path, new Lines(packed), Duration.ofMillis(Timeouts.HANDOFF_MS));
@@ -205,7 +206,7 @@ public final class Api {
         HttpRequest.newBuilder(URI.create(node.httpUrl() + path)).timeout(timeout);
     if (body instanceof Lines lines) {
       request
-          .header("Content-Type", "application/x-ndjson")
+          .header("Content-Type", TypedJson.MEDIA_TYPE)
           .header("Content-Encoding", "gzip")
           .method(method, lines.gzipped());
     } else {

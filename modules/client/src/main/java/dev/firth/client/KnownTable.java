@@ -44,10 +44,14 @@ final class KnownTable {
 
   /** The latest layout seen. An old one is refreshed in the background, and the nodes with it. */
   TableLayout layout(Api api) {
-    if (IoThread.nowMs() - askedAtMs > REFRESH_MS) {
+    refreshIfOlder(api, REFRESH_MS);
+    return layout;
+  }
+
+  void refreshIfOlder(Api api, long ageMs) {
+    if (IoThread.nowMs() - askedAtMs > ageMs) {
       refresh(api);
     }
-    return layout;
   }
 
   /** Looks the table up in the background. */

@@ -69,7 +69,7 @@ final class OtherForms {
 
   /** The first try may have gone as JSON, when it did not fit. */
   private List<Answer.Ack> asJson(RowsBuilder.Values values) {
-    return new JsonWrite(table, api, id, values.rows()).compare();
+    return new TypedRows(table, api, values.rows()).compare(id);
   }
 
   /**

@@ -21,7 +21,6 @@ final class Outbox {
   private final Set<Write> waiting = new HashSet<>(0);
 
   private long bytes;
-  private long givenUp;
   private boolean closed;
   private boolean disconnected;
   private Failures failures = new Failures();
@@ -92,7 +91,6 @@ final class Outbox {
     if (!waiting.remove(write)) {
       bytes -= write.bytes();
     }
-    givenUp += write.isGivenUp() ? 1 : 0;
     if (failure != null) {
       failures.add(failure);
     }
@@ -109,24 +107,6 @@ final class Outbox {
     }
     Waits.interruptibly(settled::await);
     report(since);
-  }
-
-  /** For a write that goes another way. It throws if that one would follow a gap. */
-  void awaitEarlier() {
-    long givenUpBefore;
-    CountDownLatch settled;
-    synchronized (this) {
-      requireOpen();
-      givenUpBefore = givenUp;
-      settled = settled();
-    }
-    Waits.interruptibly(settled::await);
-    synchronized (this) {
-      if (givenUp > givenUpBefore || hasHalted()) {
-        throw new FirthException(
-            ErrorCode.UNAVAILABLE, "An earlier write has been given up. Send both again, in order");
-      }
-    }
   }
 
   /** Asked under the lock, so that the session's thread cannot have been stopped by a close. */

@@ -3,11 +3,6 @@ package dev.firth.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.net.IoThread;
 import dev.firth.client.schema.Snapshot;
-import dev.firth.client.stream.Payload;
-import dev.firth.client.stream.Source;
-import dev.firth.client.stream.Write;
-import dev.firth.wire.Answer;
-import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
@@ -40,6 +35,7 @@ public final class TableWriter {
   private static final int IDS_PER_REQUEST = 1000;
   private static final int COMPARED_AT_ONCE = 64;
   private static final long POLL_MS = 200;
+  private static final long MISFIT_REFRESH_MS = 5_000;
 
   private final KnownTable table;
   private final Api api;
@@ -82,7 +78,7 @@ public final class TableWriter {
 
   /**
    * Writes rows, as {@link #encode} takes them, under a new ID. If they do not fit, and the table
-   * adds or rescues such rows, the call blocks until they and all earlier writes are answered.
+   * adds or rescues such rows, a node checks them, and any refusal comes through the future.
    */
   public CompletableFuture<WriteResult> write(Iterable<?> rows) {
     return writeValues(null, rows);
@@ -183,46 +179,26 @@ public final class TableWriter {
   private CompletableFuture<WriteResult> writeValues(@Nullable String id, Iterable<?> given) {
     List<Object> copies = new ArrayList<>();
     given.forEach(row -> copies.add(Snapshot.of(row)));
-    RowsBuilder builder = new RowsBuilder(layout());
+    // A node judges what does not fit a table that may take it, so that needs no look at the table.
+    TableLayout known = table.layout(api);
+    RowsBuilder builder = new RowsBuilder(known.takesMisfits() ? known : layout());
     try {
       copies.forEach(builder::addCopy);
     } catch (FirthException misfit) {
-      if (misfit.code() != ErrorCode.INVALID || IoThread.isCurrent()) {
+      if (!misfit.code().isMisfit() || !(layout().takesMisfits() || wasRescued(id, copies))) {
         throw misfit;
       }
-      FirthException refusal = refusalOf(copies, misfit);
-      if (refusal != null && !wasRescued(id, copies)) {
-        throw refusal;
-      }
-      outbox.awaitEarlier();
-      return CompletableFuture.completedFuture(
-          new JsonWrite(table, api, id == null ? nextId() : id, copies).send());
+      return submit(id == null ? nextId() : id, new TypedRows(table, api, copies));
     }
     return id == null ? write(builder.build()) : write(id, builder.build());
-  }
-
-  /** Why rows that do not fit may not go as JSON either, if they may not. */
-  private @Nullable FirthException refusalOf(List<Object> rows, FirthException misfit) {
-    if (!layout().takesMisfits()) {
-      return misfit;
-    }
-    String field = layout().jsonLines().untypedField(rows);
-    if (field == null) {
-      return null;
-    }
-    return new FirthException(
-        ErrorCode.INVALID,
-        "The new field '"
-            + field
-            + "' holds bytes, a time or a decimal, which would lose its type."
-            + " Add the column with its type first");
   }
 
   /** Whether the table took these rows under this ID, by rules that it has since given up. */
   private boolean wasRescued(@Nullable String id, List<Object> rows) {
     return id != null
         && layout().hasHadRules()
-        && !new JsonWrite(table, api, id, rows).compare().isEmpty();
+        && !IoThread.isCurrent()
+        && !new TypedRows(table, api, rows).compare(id).isEmpty();
   }
 
   private void requireOwn(Rows rows) {
@@ -231,106 +207,19 @@ public final class TableWriter {
     }
   }
 
+  private CompletableFuture<WriteResult> submit(String id, TypedRows rows) {
+    Frames.checkIdOfWrite(id);
+    // The table may have columns for such rows by now, and encoded rows cost less.
+    table.refreshIfOlder(api, MISFIT_REFRESH_MS);
+    return new PendingWrite(table, api, outbox, id, rows).submit();
+  }
+
   private CompletableFuture<WriteResult> submit(String id, Rows rows) {
     Frames.checkIdOfWrite(id);
     requireOwn(rows);
     if (rows.parts().isEmpty()) {
       return CompletableFuture.completedFuture(new WriteResult(id, List.of()));
     }
-    Ending ending = new Ending(id, rows);
-    // Rows that were built before a change would be turned back, with all that are under way.
-    Payload latest = ending.isBehind() ? ending.encodeAgain() : null;
-    Write write = new Write(id, latest == null ? ending.payload() : latest, ending);
-    write.follow(ending, rows.source() == null ? 0 : rows.source().bytes());
-    outbox.submit(write);
-    return ending.result;
-  }
-
-  private final class Ending implements Write.Listener, Source {
-    final CompletableFuture<WriteResult> result = new CompletableFuture<>();
-    private final String id;
-    private Rows all;
-    private TableLayout tried;
-    private Answer.@Nullable Refusal misfit;
-
-    Ending(String id, Rows all) {
-      this.id = id;
-      // The parts need not be kept beside their joined copy.
-      this.all =
-          all.parts().size() == 1
-              ? all
-              : new Rows(all.layout(), List.of(all.joined()), null, all.source());
-      this.tried = all.layout();
-    }
-
-    /** Rows that were given encoded name no revision, since they cannot be encoded for another. */
-    Payload payload() {
-      return table.payload(
-          id, all, all.source() == null ? 0 : all.layout().revision(), Basis.Claim.NEW);
-    }
-
-    @Override
-    public boolean refresh() {
-      table.refresh(api);
-      return !table.isGone();
-    }
-
-    @Override
-    public boolean isBehind() {
-      TableLayout latest = table.layout(api);
-      return latest.buckets() < tried.buckets()
-          || (all.source() != null && !latest.hasColumnsOf(tried));
-    }
-
-    @Override
-    public @Nullable Payload encodeAgain() {
-      tried = table.layout(api);
-      try {
-        all = all.source() == null ? all : all.source().encode(tried);
-        misfit = null;
-        return payload();
-      } catch (FirthException e) {
-        misfit = new Answer.Refusal(e.code(), e.getMessage());
-        return null;
-      }
-    }
-
-    @Override
-    public Answer.@Nullable Refusal misfit() {
-      return misfit;
-    }
-
-    @Override
-    public @Nullable CompletableFuture<List<Answer.Ack>> compareOtherwise(
-        Write write, ErrorCode code) {
-      return all.source() instanceof RowsBuilder.Values values
-          ? new OtherForms(table, api, outbox, write.id()).compare(all, values, code)
-          : null;
-    }
-
-    @Override
-    public void acknowledged(Write write, List<Answer.Ack> acks) {
-      Answer.Refusal wentBack = outbox.offsets.check(table, write.number(), acks);
-      if (wentBack != null) {
-        refused(write, wentBack);
-        return;
-      }
-      outbox.ended(write, null);
-      result.complete(new WriteResult(write.id(), acks));
-    }
-
-    @Override
-    public void refused(Write write, Answer.Refusal refusal) {
-      if (refusal.code() == ErrorCode.STALE_TABLE) {
-        table.markGone();
-      } else if (refusal.code() == ErrorCode.CONFLICT) {
-        // The caller is told to encode the rows again, in the current schema.
-        table.refresh(api);
-      }
-      FirthException failure =
-          new FirthException(refusal.code(), "Write " + write.id() + ": " + refusal.message());
-      outbox.ended(write, failure);
-      result.completeExceptionally(failure);
-    }
+    return new PendingWrite(table, api, outbox, id, rows).submit();
   }
 }

@@ -46,6 +46,17 @@ public final class JsonRows {
     return conversion -> new JsonRows(conversion, body, lines).read();
   }
 
+  /** Rows of {@link dev.firth.wire.TypedJson}, from position to limit. */
+  public static Conversion.Source typed(ByteBuffer lines) {
+    return conversion -> {
+      byte[] body = new byte[lines.remaining()];
+      lines.get(lines.position(), body);
+      JsonRows rows = new JsonRows(conversion, body, true);
+      rows.row.readTyped();
+      rows.read();
+    };
+  }
+
   /** As {@link Conversion#read}, for a write without an ID. */
   public static List<BucketRows> parse(RowSchema schema, byte[] body, boolean lines) {
     return new Conversion(schema, "").read(of(body, lines));

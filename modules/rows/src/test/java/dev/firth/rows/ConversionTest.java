@@ -6,7 +6,9 @@ import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.firth.rows.text.JsonRow;
+import dev.firth.wire.TypedJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -129,6 +131,32 @@ class ConversionTest {
           .map(row -> row.getField("_bad_row"))
           .containsAll(refused.stream().map(ByteBuffer::wrap).toList());
     }
+  }
+
+  @Test
+  void damagedTypedJsonIsRescuedAsPlainJson() throws IOException {
+    String line =
+        "{'key':'a','seq':1,'ts':'~timestamptz:2027-01-05T12:00:00Z','speed':'~double:NaN',"
+            + "'~component:partNo':{'~json:[1]':'~decimal:1.50','b':'~bytes:AQID'},'stops':[{'x':'~date:2027-01-05'}]}";
+    byte[] typed = bytes(line.replace("~", TypedJson.MARK));
+    assertThat(readTyped(typed).getFirst().getField("_rescued"))
+        .isEqualTo(
+            "{'part_no':{'[1]':'1.50','b':'AQID'},'stops[0].x':'2027-01-05'}".replace('\'', '"'));
+
+    Random random = new Random(1);
+    ObjectMapper strict = new ObjectMapper();
+    for (int round = 0; round < Mutations.ROUNDS; round++) {
+      for (Record row : readTyped(Mutations.of(typed, random))) {
+        if (row.getField("_rescued") instanceof String rescued) {
+          assertThat(strict.readTree(rescued).isObject()).isTrue();
+        }
+      }
+    }
+  }
+
+  private static List<Record> readTyped(byte[] lines) {
+    return Layouts.read(
+        RESCUING, new Conversion(RESCUING, "").read(JsonRows.typed(ByteBuffer.wrap(lines))));
   }
 
   private static boolean isOneBadRow(byte[] line) {

@@ -254,13 +254,11 @@ public final class NodeServer implements AutoCloseable {
 
   private Upgrades upgrades(Node served, Intake intake, BodyBudget bodies, FlightServer puts) {
     StreamServers streams =
-        new StreamServers(
-            threads.streams(), loop, served.writes(), intake.targets(), bodies, intake.stats());
+        new StreamServers(threads.streams(), loop, served.writes(), intake, bodies, intake.stats());
     // A forwarded write is counted by the node that its client sent it to.
     WriteStats unreported = new WriteStats(loop::wallMs);
     StreamServers forwarded =
-        new StreamServers(
-            threads.forwarded(), loop, served.writes(), intake.targets(), bodies, unreported);
+        new StreamServers(threads.forwarded(), loop, served.writes(), intake, bodies, unreported);
     return new Upgrades(
         Map.of(
             Frames.PROTOCOL,

@@ -61,7 +61,9 @@ final class Primitives {
       BigDecimal exact =
           value instanceof BigDecimal given
               ? given.stripTrailingZeros()
-              : BigDecimal.valueOf(whole(value, "a BigDecimal"));
+              : value instanceof BigInteger number
+                  ? new BigDecimal(number)
+                  : BigDecimal.valueOf(whole(value, "a BigDecimal"));
       long wholeDigits = (long) exact.precision() - exact.scale();
       if (exact.signum() != 0 && (exact.scale() > scale || wholeDigits > precision - scale)) {
         throw new Misfit(value + " does not fit decimal(" + precision + ", " + scale + ")");
@@ -111,6 +113,11 @@ final class Primitives {
         || value instanceof Short
         || value instanceof Byte) {
       return ((Number) value).longValue();
+    } else if (value instanceof BigInteger number) {
+      if (number.bitLength() >= Long.SIZE) {
+        throw new Misfit(value + " does not fit in 64 bits");
+      }
+      return number.longValue();
     }
     throw Misfit.wrongType(expected, value);
   }

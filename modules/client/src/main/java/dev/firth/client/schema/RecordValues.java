@@ -1,14 +1,13 @@
 package dev.firth.client.schema;
 
+import dev.firth.wire.TypedJson;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordValues extends LinkedHashMap<@Nullable Object, @Nullable Object> {
   private static final long serialVersionUID = 1L;
-  private static final Pattern HUMP = Pattern.compile("(?<=[a-z0-9])(?=[A-Z])");
   private static final Map<String, String> SNAKE_NAMES = new ConcurrentHashMap<>();
 
   private static final ClassValue<List<Method>> ACCESSORS =
@@ -44,7 +42,6 @@ final class RecordValues extends LinkedHashMap<@Nullable Object, @Nullable Objec
   }
 
   static String inSnakeCase(String component) {
-    return SNAKE_NAMES.computeIfAbsent(
-        component, name -> HUMP.matcher(name).replaceAll("_").toLowerCase(Locale.ROOT));
+    return SNAKE_NAMES.computeIfAbsent(component, TypedJson::inSnakeCase);
   }
 }

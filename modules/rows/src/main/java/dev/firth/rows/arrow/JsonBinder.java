@@ -33,6 +33,7 @@ import org.apache.arrow.flatbuf.Timestamp;
 import org.apache.arrow.flatbuf.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.UUIDUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class JsonBinder {
   /** The message leads this walk, and may loop back on itself. */
   private static final int MOST_FIELDS = 20_000;
 
+  private static final int UUID_BYTES = 16;
   private static final int MOST_DEPTH = 50;
   private static final int MOST_NAME_CHARS = 1 << 20;
 
@@ -158,6 +160,9 @@ final class JsonBinder {
       case Type.BinaryView -> new Bound(Scalars.views(JsonBinder::base64), Types.BinaryType.get());
       case Type.FixedSizeBinary -> {
         int width = field.details(new FixedSizeBinary()).byteWidth();
+        if (width == UUID_BYTES && field.isUuid()) {
+          yield scalar(Types.UUIDType.get(), JsonBinder::uuid);
+        }
         Copier copier =
             (array, i, out) -> base64(array.buffers()[0], Math.multiplyExact(i, width), width, out);
         yield new Bound(Vector.of(Layout.ONE_BUFFER, copier), Types.BinaryType.get());
@@ -281,6 +286,11 @@ final class JsonBinder {
   private static Bound scalar(org.apache.iceberg.types.Type type, Spelling spelling) {
     Copier copier = (array, i, out) -> JsonText.put(spelling.of(array, i).toString(), out);
     return new Bound(Vector.of(Layout.ONE_BUFFER, copier), type);
+  }
+
+  private static String uuid(Array array, int index) {
+    ByteBuffer bytes = array.buffers()[0].slice(Math.multiplyExact(index, UUID_BYTES), UUID_BYTES);
+    return "\"" + UUIDUtil.convert(bytes) + "\"";
   }
 
   private static void text(ByteBuffer source, int from, int length, Bytes out) {

@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import org.apache.iceberg.types.Type;
@@ -32,6 +33,7 @@ public final class JsonRow implements SentRow<IOException> {
   private final RowParser parser;
   private final @Nullable UnknownFields unknown;
   private @Nullable BiFunction<Field, String, Type> declaredTypes;
+  private boolean typed;
   private byte[] text = new byte[0];
   private @Nullable JsonParser json;
 
@@ -51,6 +53,12 @@ public final class JsonRow implements SentRow<IOException> {
   /** Gives the types of a struct's unknown fields, which are otherwise inferred from the values. */
   public void declareTypes(BiFunction<Field, String, Type> types) {
     declaredTypes = types;
+  }
+
+  /** From now on, the JSON is {@link dev.firth.wire.TypedJson}. */
+  public void readTyped() {
+    typed = true;
+    parser.readTyped();
   }
 
   /** Starts on a range of text. The caller moves the parser to each row's first token. */
@@ -105,7 +113,11 @@ public final class JsonRow implements SentRow<IOException> {
     while (to > start && isSpace(text[to - 1])) {
       to--;
     }
-    return Arrays.copyOfRange(text, start, to);
+    return plainJson(start, to);
+  }
+
+  private byte[] plainJson(int from, int to) {
+    return typed ? TypedValues.withoutLabels(text, from, to) : Arrays.copyOfRange(text, from, to);
   }
 
   @Override
@@ -117,7 +129,8 @@ public final class JsonRow implements SentRow<IOException> {
       base = start;
       boolean isObject = again.nextToken() == JsonToken.START_OBJECT;
       while (isObject && again.nextFieldName() instanceof String name) {
-        int column = columns.indexOf(name);
+        int column =
+            columns.indexOf(typed ? TypedValues.fieldName(name, columns.childNames()) : name);
         JsonToken token = again.nextToken();
         if (token == JsonToken.VALUE_NULL || column < 0 || (token.isNumeric() && isTorn())) {
           again.skipChildren();
@@ -163,8 +176,7 @@ public final class JsonRow implements SentRow<IOException> {
   }
 
   @SuppressWarnings("ReferenceEquality") // A map's key has a parser of its own.
-  private void takeUnknown(Field struct, JsonParser in) throws IOException {
-    String name = in.currentName();
+  private void takeUnknown(Field struct, String name, JsonParser in) throws IOException {
     if (in != json) {
       throw BadValue.unknownColumn(struct, name);
     } else if (in.nextToken() != JsonToken.VALUE_NULL) {
@@ -190,7 +202,7 @@ public final class JsonRow implements SentRow<IOException> {
 
     @Override
     public void writeJson(Bytes out) {
-      out.put(text, from, to - from);
+      out.put(plainJson(from, to));
     }
 
     @Override
@@ -209,11 +221,13 @@ public final class JsonRow implements SentRow<IOException> {
     }
   }
 
-  private static void infer(
-      JsonParser value, List<String> path, BiConsumer<List<String>, Type> parts)
+  private void infer(JsonParser value, List<String> path, BiConsumer<List<String>, Type> parts)
       throws IOException {
     switch (value.currentToken()) {
-      case VALUE_STRING -> parts.accept(path, Types.StringType.get());
+      case VALUE_STRING ->
+          parts.accept(
+              path,
+              typed ? TypedValues.columnFor(TypedValues.Value.at(value)) : Types.StringType.get());
       case VALUE_TRUE, VALUE_FALSE -> parts.accept(path, Types.BooleanType.get());
       case VALUE_NUMBER_FLOAT -> parts.accept(path, Types.DoubleType.get());
       case VALUE_NUMBER_INT ->
@@ -227,6 +241,7 @@ public final class JsonRow implements SentRow<IOException> {
           String step = UnknownFields.ELEMENT;
           if (value.hasToken(JsonToken.FIELD_NAME)) {
             step = value.currentName().equals(step) ? "" : value.currentName();
+            step = typed ? TypedValues.fieldName(step, Set.of()) : step;
             value.nextToken();
           }
           path.add(step);

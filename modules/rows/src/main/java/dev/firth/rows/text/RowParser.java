@@ -59,7 +59,7 @@ public final class RowParser {
 
   /** Reads past the value of a field that the struct lacks. The parser is at its name. */
   interface UnknownHandler {
-    void take(Field struct, JsonParser json) throws IOException;
+    void take(Field struct, String name, JsonParser json) throws IOException;
   }
 
   private final Field row;
@@ -68,6 +68,7 @@ public final class RowParser {
   private @Nullable Screen screen;
   private TimeRules times = TimeRules.STRICT;
   private boolean takesQuotedIntegers;
+  private boolean typed;
   private @Nullable UnknownFields unknown;
   private @Nullable UnknownHandler unknownHandler;
 
@@ -90,6 +91,11 @@ public final class RowParser {
     this.unknown = unknown;
     unknownHandler = unknown == null ? null : handler;
     takesQuotedIntegers = true;
+  }
+
+  /** From now on, the JSON is {@link dev.firth.wire.TypedJson}. */
+  void readTyped() {
+    typed = true;
   }
 
   public void screenWith(Screen screen) {
@@ -123,8 +129,25 @@ public final class RowParser {
   public void text(Field field, String text) {
     if (field.children.length == 0) {
       TextValues.write(field, text, out);
+    } else {
+      json(field, text);
+    }
+  }
+
+  private void key(Field field, String name) {
+    if (!typed) {
+      text(field, name);
       return;
     }
+    TypedValues.Value key = TypedValues.Value.of(name);
+    if (key.type().equals("json")) {
+      json(field, key.text());
+    } else {
+      TypedValues.write(field, key, out);
+    }
+  }
+
+  private void json(Field field, String text) {
     try (JsonParser json = JSON.createParser(text)) {
       json.nextToken();
       value(field, json);
@@ -143,7 +166,9 @@ public final class RowParser {
     if (screen != null && token != null && (token == JsonToken.VALUE_STRING || token.isNumeric())) {
       screen.check(field, json);
     }
-    if (token == JsonToken.VALUE_STRING) {
+    if (typed && token != null && (token == JsonToken.VALUE_STRING || token.isNumeric())) {
+      TypedValues.write(field, TypedValues.Value.at(json), out);
+    } else if (token == JsonToken.VALUE_STRING) {
       string(field, json);
     } else if (token != null && token.isNumeric()) {
       number(field, json);
@@ -293,14 +318,14 @@ public final class RowParser {
     int count = 0;
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
       int keyAt = out.size();
-      text(map.children[0], name);
+      key(map.children[0], name);
       keys.put(out.array(), keyAt, out.size() - keyAt);
       out.truncate(keyAt);
       json.nextToken();
       int mark = unknown == null ? 0 : unknown.mark();
       item(map.children[1], json, bitmap, count++);
       if (unknown != null) {
-        unknown.wereIn(mark, map, name);
+        unknown.wereIn(mark, map, typed ? TypedValues.Value.of(name).text() : name);
       }
     }
     MapKeys.requireDistinct(map, RowBytes.littleEndian(ByteBuffer.wrap(keys.array())), 0, count);
@@ -329,7 +354,8 @@ public final class RowParser {
 
   private StructBuilder begin(Field struct) {
     StructBuilder builder =
-        builders.computeIfAbsent(struct, type -> new StructBuilder(type, out, unknownHandler));
+        builders.computeIfAbsent(
+            struct, type -> new StructBuilder(type, out, unknownHandler, typed));
     builder.begin();
     return builder;
   }
@@ -343,12 +369,14 @@ public final class RowParser {
           case VALUE_STRING -> "the string '" + BadValue.shorten(json.getText()) + "'";
           default -> BadValue.shorten(json.getText());
         };
-    String expected =
-        switch (field.kind) {
-          case STRUCT, MAP -> "an object";
-          case LIST -> "an array";
-          default -> field.type.toString();
-        };
-    return new BadValue(field, "expected " + expected + ", but found " + found);
+    return new BadValue(field, "expected " + expectedBy(field) + ", but found " + found);
+  }
+
+  static String expectedBy(Field field) {
+    return switch (field.kind) {
+      case STRUCT, MAP -> "an object";
+      case LIST -> "an array";
+      default -> field.type.toString();
+    };
   }
 }

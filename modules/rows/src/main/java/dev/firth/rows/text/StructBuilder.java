@@ -16,6 +16,7 @@ final class StructBuilder {
   private final Field struct;
   private final Bytes out;
   private final RowParser.@Nullable UnknownHandler unknown;
+  private final boolean typed;
 
   /** Each is made once its field has come where expected, which most of a wide table's never do. */
   private final @Nullable SerializedString[] names;
@@ -31,7 +32,9 @@ final class StructBuilder {
   private int lastNamed;
   private boolean inOrder;
 
-  StructBuilder(Field struct, Bytes out, RowParser.@Nullable UnknownHandler unknown) {
+  StructBuilder(
+      Field struct, Bytes out, RowParser.@Nullable UnknownHandler unknown, boolean typed) {
+    this.typed = typed;
     this.unknown = unknown;
     this.struct = struct;
     this.out = out;
@@ -78,10 +81,14 @@ final class StructBuilder {
 
   private @Nullable Field firstKnown(JsonParser json) throws IOException {
     for (; json.hasToken(JsonToken.FIELD_NAME); json.nextToken()) {
-      if (unknown == null || struct.indexOf(json.currentName()) >= 0) {
-        return field(json.currentName());
+      String name = json.currentName();
+      name = typed ? TypedValues.fieldName(name, struct.childNames()) : name;
+      if (typed && TypedValues.isLabelled(name)) {
+        throw new BadValue(struct, "a field's name must be text");
+      } else if (unknown == null || struct.indexOf(name) >= 0) {
+        return field(name);
       }
-      unknown.take(struct, json);
+      unknown.take(struct, name, json);
     }
     return null;
   }

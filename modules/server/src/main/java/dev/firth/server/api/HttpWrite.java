@@ -24,6 +24,8 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
+import dev.firth.wire.TypedJson;
+import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -100,6 +102,7 @@ final class HttpWrite {
     return switch (contentType.split(";", 2)[0].strip()) {
       case "application/x-ndjson", "application/jsonl" -> body -> JsonRows.of(body, true);
       case "application/json" -> body -> JsonRows.of(body, false);
+      case TypedJson.MEDIA_TYPE -> body -> JsonRows.typed(ByteBuffer.wrap(body));
       case "application/vnd.apache.arrow.stream" -> ArrowRows::stream;
       case "application/x-protobuf", "application/protobuf" -> {
         boolean delimited = DELIMITED.matcher(contentType).find();

@@ -2,6 +2,7 @@ package dev.firth.server.flight;
 
 import dev.firth.rows.ArrowRows;
 import dev.firth.rows.Conversion;
+import dev.firth.rows.JsonRows;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.Sent;
 import dev.firth.server.ingest.Target;
@@ -83,6 +84,9 @@ final class BatchReader {
   /** The stream's next batch. It must be converted before the stream reads on. */
   @SuppressWarnings("ReferenceEquality") // The very schema that the stream is bound to.
   Sent sent(WriteId id, FlightMessages.Data data) {
+    if (data.isTypedJson()) {
+      return lasting(id, data);
+    }
     return new Sent(
         id,
         caller,
@@ -99,6 +103,9 @@ final class BatchReader {
 
   /** The same, with the dictionaries as they are now, so that it can be converted at any time. */
   Sent lasting(WriteId id, FlightMessages.Data data) {
+    if (data.isTypedJson()) {
+      return new Sent(id, caller, data.body().remaining(), _ -> JsonRows.typed(data.body()));
+    }
     List<FlightMessages.Data> entries =
         dictionaries.values().stream().flatMap(List::stream).toList();
     ByteBuffer columns = schemaMessage;

@@ -46,6 +46,11 @@ final class FlightMessages {
 
   /** A FlightData message. An absent field is an empty buffer. */
   record Data(ByteBuffer descriptor, ByteBuffer header, ByteBuffer metadata, ByteBuffer body) {
+    /** Whether its body is a write of {@link dev.firth.wire.TypedJson}. */
+    boolean isTypedJson() {
+      return !header.hasRemaining() && body.hasRemaining();
+    }
+
     /** One of {@link MessageHeader}'s types: NONE for a message that carries no Arrow data. */
     byte type() {
       if (!header.hasRemaining()) {

@@ -117,7 +117,13 @@ final class PutStream extends ServerCall.Listener<byte[]> {
     }
     caller.require(Scope.WRITE, table);
     switch (data.type()) {
-      case MessageHeader.NONE -> takeNote(data);
+      case MessageHeader.NONE -> {
+        if (notes != null && data.isTypedJson()) {
+          takeBatch(data);
+        } else {
+          takeNote(data);
+        }
+      }
       case MessageHeader.Schema -> takeSchema(data, table);
       case MessageHeader.DictionaryBatch -> takeDictionary(data);
       default -> takeBatch(data);

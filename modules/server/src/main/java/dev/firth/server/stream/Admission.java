@@ -14,29 +14,35 @@ import dev.firth.wire.Request;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
+import dev.firth.wire.TypedJson;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks one connection's requests, and submits those that pass. While a table's schema is being
- * loaded, that table's shares wait in order, and those of other tables go on.
+ * loaded, or a share of typed JSON converted, that table's shares wait in order, and those of other
+ * tables go on.
  */
 final class Admission {
   private static final int SHARE_OVERHEAD_BYTES = 1024;
 
+  /** {@code checked} is null for typed JSON, which is converted only once it is first in line. */
   private record Held(
-      Share share, int tag, BodyBudget.Claim memory, CompletableFuture<Target> target) {}
+      Share share,
+      int tag,
+      BodyBudget.Claim memory,
+      @Nullable CompletableFuture<CheckedShare> checked) {}
 
   private final StreamServer server;
   private final Caller caller;
   private final Answers answers;
   private final boolean forwarded;
-  private @Nullable Map<TableName, Queue<Held>> held;
+  private @Nullable Map<TableName, Deque<Held>> held;
 
   Admission(StreamServer server, Caller caller, Answers answers, boolean forwarded) {
     this.server = server;
@@ -168,26 +174,55 @@ final class Admission {
     }
     Share kept = share.detached();
     TableName name = share.table().name();
-    Held waiting =
+    Deque<Held> queue = held.computeIfAbsent(name, _ -> new ArrayDeque<>());
+    queue.add(
         new Held(
             kept,
             tag,
             memory,
-            load(kept.table(), found -> !afresh && CheckedShare.canCheck(kept, found)));
-    held.computeIfAbsent(name, _ -> new ArrayDeque<>()).add(waiting);
-    Futures.on(waiting.target(), _ -> release(name), _ -> release(name));
+            kept.schemaId() == TypedJson.SCHEMA_ID
+                ? null
+                : releasing(
+                    name,
+                    load(kept.table(), found -> !afresh && CheckedShare.canCheck(kept, found))
+                        .thenApply(target -> check(kept, target)))));
+    release(name);
+  }
+
+  private CompletableFuture<CheckedShare> releasing(
+      TableName name, CompletableFuture<CheckedShare> checked) {
+    if (!checked.isDone()) {
+      Futures.on(checked, _ -> release(name), _ -> release(name));
+    }
+    return checked;
+  }
+
+  private CompletableFuture<CheckedShare> convert(Share share) {
+    return Futures.done()
+        .thenCompose(_ -> new TypedShare(share, caller, server.intake, server.thread).convert())
+        .thenApply(
+            converted -> {
+              server.relay.count(converted.share().rows().remaining());
+              return converted;
+            });
   }
 
   private void release(TableName name) {
-    Queue<Held> queue = held == null ? null : held.get(name);
+    Deque<Held> queue = held == null ? null : held.get(name);
     if (held == null || queue == null) {
       return;
     }
-    while (!queue.isEmpty() && queue.element().target().isDone()) {
+    while (!queue.isEmpty()) {
       Held next = queue.remove();
+      CompletableFuture<CheckedShare> checked =
+          next.checked() == null ? releasing(name, convert(next.share())) : next.checked();
+      if (!checked.isDone()) {
+        queue.addFirst(new Held(next.share(), next.tag(), next.memory(), checked));
+        return;
+      }
       next.memory().release();
       try {
-        submit(check(next.share(), next.target().join()), next.tag());
+        submit(checked.join(), next.tag());
       } catch (RuntimeException e) {
         refuse(next.share(), next.tag(), e);
       }

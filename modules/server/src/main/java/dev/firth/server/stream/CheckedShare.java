@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param ifNew why its rows no longer fit the table. It is refused so unless it is a repeat.
  */
 record CheckedShare(Share share, RowSchema schema, @Nullable FirthException ifNew) {
-  /** Whether the table is known well enough to check the share. */
+  /** Whether the table is known well enough to check the share. Never so for typed JSON. */
   static boolean canCheck(Share share, Target target) {
     StreamLayout layout = target.table().layout();
     return share.basis().revision() <= layout.revision()

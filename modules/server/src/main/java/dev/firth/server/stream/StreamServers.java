@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.Writes;
 import dev.firth.runtime.Loop;
-import dev.firth.server.ingest.Targets;
+import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.WriteStats;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Upgrade;
@@ -26,12 +26,12 @@ public final class StreamServers {
       EventLoopGroup threads,
       Loop loop,
       Writes writes,
-      Targets targets,
+      Intake intake,
       BodyBudget budget,
       WriteStats stats) {
     this.threads = threads;
     for (EventExecutor thread : threads) {
-      StreamServer server = new StreamServer(thread, loop, writes, targets, budget, stats);
+      StreamServer server = new StreamServer(thread, loop, writes, intake, budget, stats);
       servers.put(thread, server);
       var _ =
           thread.scheduleWithFixedDelay(

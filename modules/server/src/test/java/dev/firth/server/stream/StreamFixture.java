@@ -6,7 +6,7 @@ import dev.firth.cluster.Writes;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.server.auth.Caller;
-import dev.firth.server.ingest.Targets;
+import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.WriteStats;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.tables.StreamTable;
@@ -48,9 +48,19 @@ abstract class StreamFixture {
   Answer pingAnswer = Answer.PONG;
   final Writes writes = new FakeWrites();
   final StreamServer server =
-      new StreamServer(
-          loop, loop, writes, new Targets(loop, writes), budget, new WriteStats(loop::wallMs));
+      new StreamServer(loop, loop, writes, newIntake(), budget, new WriteStats(loop::wallMs));
   final EmbeddedChannel channel = connect(Caller.UNRESTRICTED);
+
+  final Intake newIntake() {
+    return new Intake(
+        loop,
+        writes,
+        () -> {
+          throw new AssertionError("No test adds columns");
+        },
+        loop,
+        budget);
+  }
 
   /** Knows schema 0 of each table. A reload, which takes time, also finds schema 1. */
   private final class FakeWrites implements Writes {

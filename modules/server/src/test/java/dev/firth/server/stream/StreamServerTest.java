@@ -6,7 +6,6 @@ import com.github.luben.zstd.Zstd;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.runtime.api.Access;
 import dev.firth.server.auth.Caller;
-import dev.firth.server.ingest.Targets;
 import dev.firth.server.ingest.WriteStats;
 import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
@@ -100,8 +99,7 @@ class StreamServerTest extends StreamFixture {
   void nodeThatIsBehindSaysSoToEveryConnectionOnceASecond() {
     ManualLoop thread = new ManualLoop(2);
     StreamServer slow =
-        new StreamServer(
-            thread, loop, writes, new Targets(loop, writes), budget, new WriteStats(loop::wallMs));
+        new StreamServer(thread, loop, writes, newIntake(), budget, new WriteStats(loop::wallMs));
     EmbeddedChannel read = new EmbeddedChannel();
     EmbeddedChannel unread = new EmbeddedChannel();
     slow.accept(read, Caller.UNRESTRICTED, Sender.CLIENT);
