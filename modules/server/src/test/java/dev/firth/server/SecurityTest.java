@@ -66,6 +66,8 @@ class SecurityTest {
           """
           READ WRITE EVOLVE IMPORT ADMIN | GET    | /api/tables/fleet.events                   |
           READ WRITE EVOLVE IMPORT ADMIN | GET    | /api/tables/fleet.events/buckets           |
+          READ ADMIN              | GET    | /api/tables/fleet.events/offsets           |
+          READ ADMIN              | GET    | /api/tables/fleet.events/buckets/0/rows?offset=latest |
           READ WRITE ADMIN        | POST   | /api/tables/fleet.events/written           | {"bucket": 0, "ids": ["a"]}
           READ ADMIN              | GET    | /iceberg/v1/namespaces/fleet/tables/events |
           ADMIN                   | POST   | /iceberg/v1/namespaces/fleet/tables/events | {"requirements": [], "updates": []}
@@ -115,6 +117,18 @@ class SecurityTest {
     assertThat(call(clerk, "GET", all + "/hr", "").text()).contains("hr").doesNotContain("secret");
     assertThat(call(clerk, "GET", all + "/hr%1Fpay", "").text()).contains("secret");
     assertThat(call(token(READ, "hr.*"), "GET", all + "/hr%1Fleave", "").text()).contains("secret");
+  }
+
+  @Test
+  void aTablesUuidDoesNotOpenItToTheReaderOfAnother() throws Exception {
+    cluster.createTable("open.events", 1);
+    String uuid =
+        call(token(READ, TABLE), "GET", "/api/tables/" + TABLE, "").json().path("uuid").asText();
+    String path = "/api/tables/open.events/buckets/0/rows?offset=latest";
+
+    assertThat(call(token(READ, "open.*"), "GET", path, "").status()).isEqualTo(200);
+    assertThat(call(token(READ, "open.*"), "GET", path + "&table_uuid=" + uuid, "").status())
+        .isEqualTo(404);
   }
 
   @Test

@@ -1,0 +1,118 @@
+package dev.firth.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What is done to rows on their way to a follower, for tables of random shape. */
+class FollowedRowsTest {
+  private static final String SEEDS = "dev.firth.rows.ParquetEncoderTest#seeds";
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void jsonParsesToTheSameBytes(long seed) {
+    RandomTable table = new RandomTable(seed);
+    StreamLayout layout = layoutOf(table.schema);
+    LoggedRows run = run(table.schema, 5, rows(table, 30));
+
+    String lines = new String(RowPrinter.jsonLines(layout, List.of(run)).body(), UTF_8);
+
+    byte[] written = lines.replaceAll(",\"_bucket\":0,\"_offset\":\\d+}\n", "}\n").getBytes(UTF_8);
+    assertThat(JsonRows.parse(RowSchema.of(layout, 0), written, true).getFirst().bytes())
+        .isEqualTo(run.bytes());
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void earlierRowsTakeTheCurrentSchemaAsInAQuery(long seed) {
+    RandomTable table = new RandomTable(seed);
+    List<Record> rows = rows(table, 30);
+    Schema later = table.evolved();
+
+    List<LoggedRows> projected =
+        RowProjection.toCurrent(layoutOf(table.schema, later), List.of(run(table.schema, 5, rows)));
+
+    List<Record> expected =
+        rows.stream().map(row -> (Record) Reference.project(row, later.asStruct())).toList();
+    assertThat(projected)
+        .containsExactly(new LoggedRows(0, 5, 30, 1, Reference.encode(later, expected)));
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void aCutHasAllTheRowsThatFitAndAtLeastOne(long seed) {
+    RandomTable table = new RandomTable(seed);
+    List<Record> rows = rows(table, 30);
+    List<LoggedRows> runs =
+        IntStream.of(0, 10, 20)
+            .mapToObj(n -> run(table.schema, n, rows.subList(n, n + 10)))
+            .toList();
+    int from = table.random.nextInt(30);
+    int to = table.random.nextInt(from + 1, 31);
+    LoggedRows wanted = run(table.schema, from, rows.subList(from, to));
+    StreamLayout layout = layoutOf(table.schema);
+
+    assertThat(RowRuns.copy(RowRuns.cut(layout, runs, from, wanted.bytes().remaining())))
+        .satisfies(cut -> assertThat(joined(cut)).isEqualTo(wanted.bytes()))
+        .satisfies(cut -> assertThat(cut.getFirst().offset()).isEqualTo(from))
+        .satisfies(cut -> assertThat(cut.getLast().endOffset()).isEqualTo(to));
+    assertThat(RowRuns.cut(layout, runs, from, 1))
+        .containsExactly(run(table.schema, from, rows.subList(from, from + 1)));
+  }
+
+  @Test
+  void anAnswerStopsShortOfRowsWhoseNullsWouldSwellIt() {
+    Schema schema =
+        new Schema(
+            NestedField.required(RandomTable.KEY_ID, "key", Types.IntegerType.get()),
+            NestedField.optional(2, "n".repeat(10_000), Types.FixedType.ofLength(10_000)));
+    Record row = GenericRecord.create(schema).copy("key", 1);
+    List<LoggedRows> runs = List.of(run(schema, 0, Collections.nCopies(100_000, row)));
+
+    for (RowPrinter.Printed printed :
+        List.of(
+            RowPrinter.jsonLines(layoutOf(schema), runs),
+            RowPrinter.arrow(layoutOf(schema), runs))) {
+      assertThat(printed.body().length).isBetween(16 << 20, 17 << 20);
+      assertThat(printed.leftFrom()).isBetween(1_600L, 1_700L);
+    }
+  }
+
+  private static List<Record> rows(RandomTable table, int count) {
+    return Stream.generate(() -> table.row(table.schema)).limit(count).toList();
+  }
+
+  private static LoggedRows run(Schema schema, long offset, List<Record> rows) {
+    return new LoggedRows(0, offset, rows.size(), 0, Reference.encode(schema, rows));
+  }
+
+  private static ByteBuffer joined(List<LoggedRows> runs) {
+    ByteBuffer all = ByteBuffer.allocate((int) RowRuns.bytes(runs));
+    runs.forEach(run -> all.put(run.bytes().duplicate()));
+    return all.flip();
+  }
+
+  /** A table of one bucket, whose current schema is the last. */
+  private static StreamLayout layoutOf(Schema... schemas) {
+    Map<Integer, Schema> byId = new HashMap<>();
+    Stream.of(schemas).forEach(schema -> byId.put(byId.size(), schema));
+    return new StreamLayout(
+        byId, schemas.length - 1, PartitionSpec.unpartitioned(), RandomTable.KEY_ID, 1);
+  }
+}
