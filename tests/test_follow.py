@@ -1,6 +1,5 @@
 """Follows tables by offset over HTTP, on real processes."""
 
-import json
 import os
 import signal
 import threading
@@ -93,7 +92,7 @@ def test_a_follower_notices_that_its_table_was_made_again(cluster: DevCluster, t
     write(cluster, table, "w", [{"robot": "a", "n": 2}])
 
     for node in cluster.nodes:
-        assert read(node.http, table, 0, offset=0, table_uuid=uuid).error()["code"] == "not_found"
+        assert read(node.http, table, 0, offset=1, table_uuid=uuid).error()["code"] == "not_found"
         assert [row["n"] for row in read(node.http, table, 0, offset=0).rows()] == [2]
 
 

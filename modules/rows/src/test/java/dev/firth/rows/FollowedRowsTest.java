@@ -68,10 +68,12 @@ class FollowedRowsTest {
     LoggedRows wanted = run(table.schema, from, rows.subList(from, to));
     StreamLayout layout = layoutOf(table.schema);
 
-    assertThat(RowRuns.copy(RowRuns.cut(layout, runs, from, wanted.bytes().remaining())))
-        .satisfies(cut -> assertThat(joined(cut)).isEqualTo(wanted.bytes()))
-        .satisfies(cut -> assertThat(cut.getFirst().offset()).isEqualTo(from))
-        .satisfies(cut -> assertThat(cut.getLast().endOffset()).isEqualTo(to));
+    List<LoggedRows> cut =
+        RowRuns.copy(RowRuns.cut(layout, runs, from, wanted.bytes().remaining()));
+
+    assertThat(joined(cut)).isEqualTo(wanted.bytes());
+    assertThat(cut.getFirst().offset()).isEqualTo(from);
+    assertThat(cut.getLast().endOffset()).isEqualTo(to);
     assertThat(RowRuns.cut(layout, runs, from, 1))
         .containsExactly(run(table.schema, from, rows.subList(from, from + 1)));
   }

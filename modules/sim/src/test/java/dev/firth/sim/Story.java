@@ -3,6 +3,7 @@ package dev.firth.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.cluster.directory.BucketRecord;
+import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.runtime.Json;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Faults;
@@ -14,10 +15,12 @@ import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
 import dev.firth.sim.world.World;
+import dev.firth.store.Store;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.wire.TableName;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -134,6 +137,31 @@ final class Story {
   /** The ID of the incarnation that owns a bucket. */
   String incarnation(int bucket) {
     return owner(bucket).node().status().self().id();
+  }
+
+  /** Freezes an incarnation's record, as an heir would. */
+  void freeze(String incarnation) {
+    String key = NodeRecord.key(incarnation);
+    NodeRecord live = Json.read(rig.store().peek(key), NodeRecord.class);
+    NodeRecord frozen =
+        new NodeRecord(
+            live.format(),
+            live.counter() + 1,
+            "frozen",
+            live.member(),
+            NodeRecord.State.FROZEN,
+            live.progress());
+    Store store = rig.store().outsider();
+    until(
+        store
+                .get(key)
+                .thenCompose(
+                    found ->
+                        store.putIf(
+                            key,
+                            found.orElseThrow().etag(),
+                            Unpooled.wrappedBuffer(Json.write(frozen))))
+            ::isDone);
   }
 
   Head head() {

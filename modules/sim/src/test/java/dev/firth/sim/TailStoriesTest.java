@@ -3,16 +3,12 @@ package dev.firth.sim;
 import static dev.firth.sim.Story.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.firth.cluster.membership.NodeRecord;
-import dev.firth.runtime.Json;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Admin;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
-import dev.firth.store.Store;
 import dev.firth.tables.Ticks;
-import io.netty.buffer.Unpooled;
 
 /** A bucket changes hands before its dead owner's last rows are committed. */
 class TailStoriesTest {
@@ -103,36 +99,12 @@ class TailStoriesTest {
       story.faults.hold(r -> r.from() == old && Step.of(r) == Step.HEARTBEAT, 3_000);
       story.faults.hold(r -> r.from() != old && isDataOf(id, r), 3_000);
       story.world.run(10);
-      freeze(story, id);
+      story.freeze(id);
       story.untilMarked("a bucket changes hands with a tail");
       story.write(story.stream(0).via(story.owner(0).name()));
       story.world.run(3_000);
       story.end();
     }
-  }
-
-  private static void freeze(Story story, String incarnation) {
-    String key = NodeRecord.key(incarnation);
-    NodeRecord live = Json.read(story.rig.store().peek(key), NodeRecord.class);
-    NodeRecord frozen =
-        new NodeRecord(
-            live.format(),
-            live.counter() + 1,
-            "frozen",
-            live.member(),
-            NodeRecord.State.FROZEN,
-            live.progress());
-    Store store = story.rig.store().outsider();
-    story.until(
-        store
-                .get(key)
-                .thenCompose(
-                    found ->
-                        store.putIf(
-                            key,
-                            found.orElseThrow().etag(),
-                            Unpooled.wrappedBuffer(Json.write(frozen))))
-            ::isDone);
   }
 
   /** Answers with the owner's last write, which no node can put in a file for so long. */

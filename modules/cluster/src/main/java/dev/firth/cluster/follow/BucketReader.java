@@ -22,6 +22,9 @@ public interface BucketReader {
 
   long MAX_WAIT_MS = 30_000;
 
+  /** The most calls that a node has under way. Those that wait hold no rows. */
+  int MAX_CALLS = 10_000;
+
   /** The table that has this name, by a head that is read after the call. */
   CompletableFuture<StreamTable> table(TableName name);
 

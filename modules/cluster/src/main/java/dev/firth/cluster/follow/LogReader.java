@@ -38,8 +38,6 @@ import java.util.function.Supplier;
  * good, so any source that has the offset gives the same row.
  */
 public final class LogReader implements BucketReader {
-  /** The most calls that a node has under way. Those that wait take a few hundred bytes each. */
-  static final int MAX_CALLS = 10_000;
 
   /** Stays below what a connection between nodes may have unsent. */
   private static final long FETCHING_BYTES = 12 << 20;

@@ -32,7 +32,6 @@ public final class Follower {
   private final BooleanSupplier mayExpire;
   private final List<Cursor> cursors = new ArrayList<>();
   private boolean hurrying;
-  private boolean stopped;
 
   /** {@code mayExpire} tells whether the table lets its versions go within a run. */
   public Follower(Clients clients, TableName name, BooleanSupplier mayExpire) {
@@ -49,10 +48,6 @@ public final class Follower {
     hurrying = true;
   }
 
-  public void stop() {
-    stopped = true;
-  }
-
   /** Whether it has read all that the table has by now. */
   public boolean caughtUp() {
     return !cursors.isEmpty()
@@ -63,12 +58,11 @@ public final class Follower {
 
   private void open() {
     cursors.clear();
-    if (!stopped) {
-      Futures.on(
-          clients.api().once(node -> node.reader().table(name)),
-          this::followAll,
-          _ -> world.after(500, this::open));
-    }
+
+    Futures.on(
+        clients.api().once(node -> node.reader().table(name)),
+        this::followAll,
+        _ -> world.after(500, this::open));
   }
 
   private void followAll(StreamTable table) {
@@ -80,6 +74,11 @@ public final class Follower {
       cursors.add(new Cursor(table.ref(), bucket, table.start(bucket)));
       cursors.getLast().step();
     }
+  }
+
+  /** The faults damage the store for a while. Between nodes, only the message tells of that. */
+  private static boolean isDamage(Throwable error) {
+    return error instanceof FirthException e && e.getMessage().startsWith("The store is damaged");
   }
 
   private final class Cursor {
@@ -97,7 +96,7 @@ public final class Follower {
     }
 
     void step() {
-      if (stopped || !cursors.contains(this)) {
+      if (!cursors.contains(this)) {
         return;
       }
       if (!hurrying && world.chance(0.1)) {
@@ -155,7 +154,7 @@ public final class Follower {
         return;
       }
       ErrorCode code = error instanceof FirthException e ? e.code() : ErrorCode.INTERNAL;
-      if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.OVERLOADED) {
+      if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.OVERLOADED || isDamage(error)) {
         node = clients.api().anyNode();
         world.after(world.between(50, 500), this::step);
       } else if (code == ErrorCode.STALE_TABLE && checker.isDropped(table)) {
