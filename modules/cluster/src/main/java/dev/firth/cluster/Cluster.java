@@ -122,12 +122,7 @@ public final class Cluster implements Writes, Owners {
     this.current = incarnate();
     this.reader =
         new LogReader(
-            world.loop(),
-            known,
-            tables.committedRows(),
-            () -> serving().ownerFinder,
-            counters,
-            settings.bufferBytes());
+            world.loop(), known, tables.committedRows(), () -> serving().ownerFinder, counters);
     world
         .storage()
         .witnessedBy(() -> lastHeartbeat.requireOnStore(current.context.self(), current.beats()));

@@ -49,10 +49,7 @@ public final class LogReader implements BucketReader {
   private final Counters counters;
   private final SequencedMap<BucketLoad.Key, BucketRoute> routes = new LinkedHashMap<>();
 
-  /** Two gates, so that followers at the end never queue behind those that catch up. */
   private final Gate fetching = new Gate(FETCHING_BYTES);
-
-  private final Gate catchingUp;
   private int calls;
 
   /** {@code finder} throws while the node is not in the cluster. */
@@ -61,14 +58,12 @@ public final class LogReader implements BucketReader {
       KnownTables tables,
       CommittedRows committed,
       Supplier<OwnerFinder> finder,
-      Counters counters,
-      long bufferBytes) {
+      Counters counters) {
     this.loop = loop;
     this.tables = tables;
     this.committed = committed;
     this.finder = finder;
     this.counters = counters;
-    this.catchingUp = new Gate(bufferBytes / 8);
   }
 
   @Override
@@ -122,19 +117,14 @@ public final class LogReader implements BucketReader {
   }
 
   private CompletableFuture<Optional<BucketPage>> fromFiles(Read read) {
-    return through(
-        catchingUp,
-        read.maxBytes,
-        read,
-        () ->
-            committed
-                .read(read.table(), read.route.bucket, read.offset, read.maxBytes)
-                .thenCompose(
-                    stored -> {
-                      read.route.filesEndAt(stored.end());
-                      counters.add(Counters.Name.FOLLOWER_FILE_BYTES, stored.bytes());
-                      return stored.next() > read.offset ? page(read, stored) : again();
-                    }));
+    return committed
+        .read(read.table(), read.route.bucket, read.offset, read.maxBytes)
+        .thenCompose(
+            stored -> {
+              read.route.filesEndAt(stored.end());
+              counters.add(Counters.Name.FOLLOWER_FILE_BYTES, stored.bytes());
+              return stored.next() > read.offset ? page(read, stored) : again();
+            });
   }
 
   private CompletableFuture<Optional<BucketPage>> fromOwner(Read read) {
@@ -146,7 +136,8 @@ public final class LogReader implements BucketReader {
                   case FILES -> again();
                   case MEMORY -> {
                     long bytes = Math.min(said.bytes(), Math.max(read.maxBytes, said.rowBytes()));
-                    yield through(fetching, bytes, read, () -> fetch(read, said));
+                    yield fetching.run(
+                        bytes, () -> read.abandoned.getAsBoolean() ? again() : fetch(read, said));
                   }
                   case NOT_WRITTEN ->
                       loop.nowMs() < read.untilMs ? again() : page(read, said, List.of());
@@ -197,11 +188,6 @@ public final class LogReader implements BucketReader {
     return layout.revision() >= said.revision()
         && layout.buckets() >= said.buckets()
         && rows.stream().allMatch(run -> layout.schemas().containsKey(run.schemaId()));
-  }
-
-  private static CompletableFuture<Optional<BucketPage>> through(
-      Gate gate, long bytes, Read read, Supplier<CompletableFuture<Optional<BucketPage>>> work) {
-    return gate.run(bytes, () -> read.abandoned.getAsBoolean() ? again() : work.get());
   }
 
   private static CompletableFuture<Optional<BucketPage>> again() {

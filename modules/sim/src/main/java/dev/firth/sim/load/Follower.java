@@ -76,9 +76,10 @@ public final class Follower {
     }
   }
 
-  /** The faults damage the store for a while. Between nodes, only the message tells of that. */
+  /** Faults damage the store for a while, and files without a grace period go as they are read. */
   private static boolean isDamage(Throwable error) {
-    return error instanceof FirthException e && e.getMessage().startsWith("The store is damaged");
+    return error instanceof FirthException e
+        && e.getMessage().matches("The store is damaged.*|.* is missing from the store");
   }
 
   private final class Cursor {
