@@ -101,7 +101,9 @@ async def write_as(robot: str, url: str, options: argparse.Namespace, end: float
 def write(urls: list[str], options: argparse.Namespace, end: float) -> list[Ack]:
     async def run() -> list[list[Ack]]:
         robots = (f"robot-{n}" for n in range(options.writers))
-        return await asyncio.gather(*(write_as(r, random.choice(urls), options, end) for r in robots))
+        return await asyncio.gather(
+            *(write_as(r, random.choice(urls), options, end) for r in robots)
+        )
 
     return [ack for acks in asyncio.run(run()) for ack in acks]
 

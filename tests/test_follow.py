@@ -39,7 +39,9 @@ def test_every_type_comes_back_as_arrow_and_as_json_that_can_be_written_again(
     with firth.Client(cluster.url) as client, client.writer(table) as writer:
         writer.write(all_types.table(range(20)))
     lines = read(cluster.url, table, 0, offset=0).rows()
-    assert [(row.pop("_bucket"), row.pop("_offset")) for row in lines] == [(0, n) for n in range(20)]
+    assert [(row.pop("_bucket"), row.pop("_offset")) for row in lines] == [
+        (0, n) for n in range(20)
+    ]
     write(cluster, table, "again", lines)
 
     for node in cluster.nodes:
@@ -64,7 +66,9 @@ def test_a_read_waits_for_the_next_row_on_any_node(cluster: DevCluster, table: s
     assert (idle.rows(), idle.next) == ([], 1)
 
     with ThreadPoolExecutor() as pool:
-        reads = [pool.submit(read, n.http, table, 0, offset=1, wait_ms=30000) for n in cluster.nodes]
+        reads = [
+            pool.submit(read, n.http, table, 0, offset=1, wait_ms=30000) for n in cluster.nodes
+        ]
         write(cluster, table, "second", [{"robot": "a", "n": 1}])
         for waiting in reads:
             assert waiting.result().rows() == [{"robot": "a", "n": 1, "_bucket": 0, "_offset": 1}]
@@ -145,7 +149,9 @@ def test_followers_get_the_tables_rows_through_a_pause_a_kill_and_a_doubling(
 
         def await_more_rows(buckets: int) -> None:
             before = [len(rows) for rows in seen]
-            eventually(lambda: all(len(seen[b]) > before[b] for b in range(buckets)) or None, "rows")
+            eventually(
+                lambda: all(len(seen[b]) > before[b] for b in range(buckets)) or None, "rows"
+            )
 
         try:
             followers = [pool.submit(follow, bucket, 0) for bucket in range(4)]
@@ -158,7 +164,9 @@ def test_followers_get_the_tables_rows_through_a_pause_a_kill_and_a_doubling(
             cluster.firth("table", "alter", table, "--buckets", "8")
             _, offsets = cluster.request("GET", f"/api/tables/{table}/offsets?at=earliest")
             assert [b["parent"] for b in offsets["buckets"]] == [None] * 4 + [0, 1, 2, 3]
-            followers += [pool.submit(follow, b["bucket"], b["start"]) for b in offsets["buckets"][4:]]
+            followers += [
+                pool.submit(follow, b["bucket"], b["start"]) for b in offsets["buckets"][4:]
+            ]
             await_more_rows(8)
             stop_writing.set()
             stored = cluster.read(table, writing.result())
