@@ -267,6 +267,38 @@ paths:
             application/vnd.apache.arrow.stream: {}
         default: { $ref: "#/components/responses/Error" }
 
+  /api/tables/{table}/rows:
+    parameters: [$ref: "#/components/parameters/Table"]
+    post:
+      operationId: rowsOfManyBuckets
+      summary: The next rows of up to 128 of the given buckets
+      description: Needs the scope `read`. A bucket that a doubling made gives no rows while its parent's offset is below its `start`.
+      parameters:
+        - { name: wait_ms, in: query, description: How long to wait for the first row, schema: { type: integer, default: 0, minimum: 0, maximum: 30000 } }
+        - { name: max_bytes, in: query, description: No bucket is added once the rows take so much as they are stored, schema: { type: integer, default: 4194304, minimum: 1, maximum: 8388608 } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [offsets]
+              properties:
+                table_uuid: { type: string, format: uuid, description: Answer `not_found` if another table has the name }
+                offsets: { type: object, description: "By bucket. Null stands for its `start`.", additionalProperties: { type: [integer, "null"], format: int64 } }
+      responses:
+        "200":
+          description: The rows, as for one bucket
+          headers:
+            Firth-Next-Offsets: { description: "JSON like `offsets`, for the buckets that have advanced", schema: { type: string } }
+            Firth-Table-Uuid: { schema: { type: string, format: uuid } }
+            Firth-Buckets: { schema: { type: integer } }
+            Firth-Schema-Id: { schema: { type: integer } }
+          content:
+            application/x-ndjson: {}
+            application/vnd.apache.arrow.stream: {}
+        default: { $ref: "#/components/responses/Error" }
+
   /api/tables/{table}/offsets:
     parameters: [$ref: "#/components/parameters/Table"]
     get:

@@ -108,6 +108,25 @@ def test_a_robot_writes_and_a_reader_reads_and_no_secret_shows(secured: Secured)
         assert not any(secret in text for text in shown)
 
 
+def test_followers_need_the_scope_read(secured: Secured) -> None:
+    reader, writer = secured.token("read"), secured.token("write")
+    token = secured.token("admin")
+    client = firth.Client(secured.cluster.url, token=lambda: token, tls_ca=secured.certificate)
+    client.create_table("depot.alerts", SCHEMA, key="robot")
+    token = reader
+    follower = client.follow("depot.alerts")
+    token = writer
+    with client.writer("depot.alerts") as alerts:
+        alerts.write({"robot": "r1"})
+
+    with pytest.raises(firth.FirthError, match="lacks the scope"):
+        follower.poll(0)
+    token = reader
+    assert next(follower)["robot"] == "r1"
+    tail = ["tail", "depot.alerts", "--from=earliest", "--limit=1", "--tls-ca", secured.certificate]
+    assert "r1" in secured.cluster.firth(*tail, "--token", reader).stdout
+
+
 @pytest.mark.skipif(not shutil.which("chromedriver"), reason="needs chromium and chromedriver")
 def test_the_status_page_asks_for_a_token(secured: Secured) -> None:
     with browser() as page:

@@ -7,6 +7,7 @@ with firth.Client("http://127.0.0.1:8471") as client:
 
 from firth._client import Client
 from firth._errors import FirthError
+from firth._follower import Follower
 from firth._imports import Attempt, BadRow, BulkImport, ImportStatus
 from firth._receipt import Part, Receipt, RescuedRow
 from firth._spool.writer import RefusedWrite, SpooledWriter
@@ -18,6 +19,7 @@ __all__ = [
     "BulkImport",
     "Client",
     "FirthError",
+    "Follower",
     "ImportStatus",
     "Part",
     "Receipt",

@@ -1,6 +1,7 @@
 import contextlib
+import datetime
 import os
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -9,6 +10,7 @@ import pyarrow as pa
 from firth._catalog import NAMESPACES, split, table_path, tables_path
 from firth._cluster import Cluster
 from firth._errors import FirthError
+from firth._follower import Follower, position_at
 from firth._ids import DEFAULT_NAME
 from firth._imports import BulkImport, new_files
 from firth._schemas import to_iceberg
@@ -107,6 +109,25 @@ class Client:
         writer = SpooledWriter(self._cluster, table, name, Path(folder), max_bytes)
         self._writers.append(writer)
         return writer
+
+    def follow(
+        self,
+        table: str,
+        start: str | datetime.datetime = "latest",
+        *,
+        buckets: Iterable[int] | None = None,
+        position: str | None = None,
+    ) -> Follower:
+        """Follows a streaming table.
+
+        Args:
+            start: "latest", "earliest", or a time with a zone. Some earlier rows may come first.
+            buckets: only these, and those that later doublings split off them.
+            position: a `Follower.position` to resume at, in place of `start` and `buckets`.
+        """
+        if position is None:
+            position = position_at(self._cluster, table, start, buckets)
+        return Follower(self._cluster, table, position)
 
     def bulk_import(self, import_id: str) -> BulkImport:
         return BulkImport(self._cluster, import_id)

@@ -8,7 +8,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import quote, urlsplit
 
 from firth._errors import FirthError, from_json, unavailable
@@ -21,6 +21,39 @@ _CODES = {401: "unauthenticated", 403: "forbidden", 404: "not_found", 409: "conf
 
 def segment(name: str) -> str:
     return quote(name, safe="")
+
+
+class Answer(NamedTuple):
+    headers: http.client.HTTPMessage
+    body: bytes
+
+    def json(self) -> Any:
+        return json.loads(self.body) if self.body else None
+
+
+class KeptConnection:
+    """Holds a connection between one caller's requests."""
+
+    def __init__(self) -> None:
+        self._dial: Dial | None = None
+        self._used_at = 0.0
+
+    def take(self) -> Dial | None:
+        """A node, or a NAT on the way, may have dropped one that has been idle."""
+        if time.monotonic() - self._used_at > HANDOFF_S:
+            self.close()
+        dial, self._dial = self._dial, None
+        return dial
+
+    def keep(self, dial: Dial) -> None:
+        self._dial, self._used_at = dial, time.monotonic()
+
+    def close(self) -> None:
+        if self._dial:
+            self._dial.connection.close()
+        self._dial = None
+
+    __del__ = close
 
 
 class Cluster:
@@ -82,12 +115,24 @@ class Cluster:
         self, method: str, path: str, body: object = None, timeout_s: float = 2 * SILENT_S
     ) -> Any:
         """Makes a request that is safe to repeat, until a node answers it."""
+        return self.request(method, path, body, timeout_s).json()
+
+    def request(
+        self,
+        method: str,
+        path: str,
+        body: object,
+        timeout_s: float,
+        headers: Mapping[str, str] | None = None,
+        kept: KeptConnection | None = None,
+    ) -> Answer:
+        """As `call`, for an answer that need not be JSON."""
         deadline = time.monotonic() + self.give_up_after_s
         silences: Counter[str] = Counter()
         failures = 0
         while True:
             try:
-                return self._exchange(method, path, body, timeout_s, silences)
+                return self._exchange(method, path, body, timeout_s, silences, headers, kept)
             except FirthError as error:
                 # An address that has never answered is most likely wrong.
                 if not error.retry or self.nodes.were_never_reached():
@@ -100,12 +145,12 @@ class Cluster:
             time.sleep(backoff_s(failures, SILENT_S))
 
     def get_once(self, path: str) -> Any:
-        return self._exchange("GET", path, None, SILENT_S, Counter())
+        return self._exchange("GET", path, None, SILENT_S, Counter()).json()
 
     def post_lines_once(self, path: str, lines: bytes) -> Any:
         headers = {"content-type": MEDIA_TYPE, "content-encoding": "gzip"}
         packed = gzip.compress(lines, compresslevel=1)
-        return self._exchange("POST", path, packed, self.give_up_after_s, Counter(), headers)
+        return self._exchange("POST", path, packed, self.give_up_after_s, Counter(), headers).json()
 
     def _exchange(
         self,
@@ -115,23 +160,31 @@ class Cluster:
         timeout_s: float,
         silences: Counter[str],
         more_headers: Mapping[str, Any] | None = None,
-    ) -> Any:
+        kept: KeptConnection | None = None,
+    ) -> Answer:
         headers = {
             "content-type": "application/json",
             **self.authorization(),
             **(more_headers or {}),
         }
         text = body if body is None or isinstance(body, bytes) else json.dumps(body)
-        dial = self._find(None)
-        with contextlib.closing(dial.connection), self._reaching(dial):
+        dial = (kept.take() if kept else None) or self._find(None)
+        with contextlib.ExitStack() as closing, self._reaching(dial):
+            closing.callback(dial.connection.close)
+            if kept:
+                # A node may be paused in the middle of a long answer.
+                dial.connection.sock.settimeout(HANDOFF_S / 2)
             headers |= self.nodes.proof(dial.url)
             dial.connection.request(method, urlsplit(dial.url).path + path, text, headers)
             response = self._response(dial, timeout_s, silences)
             answer = response.read()
+            if kept and response.status == http.HTTPStatus.OK and not response.will_close:
+                closing.pop_all()
+                kept.keep(dial)
         if response.status // 100 != 2:
             raise _failure(response.status, answer)
         self.nodes.heard(response)
-        return json.loads(answer) if answer else None
+        return Answer(response.headers, answer)
 
     def _find(self, wanted: str | None) -> Dial:
         return self.nodes.find(wanted, min(HANDOFF_S, max(SILENT_S, self.give_up_after_s)))

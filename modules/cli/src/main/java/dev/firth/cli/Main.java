@@ -40,6 +40,7 @@ public final class Main {
           ImportCommand.class,
           TableCommand.class,
           ScanCommand.class,
+          TailCommand.class,
           EraseCommand.class,
           StatusCommand.class,
           DrainCommand.class,

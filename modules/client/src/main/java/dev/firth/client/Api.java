@@ -114,6 +114,17 @@ public final class Api {
 
   /** As the other, for a request that a healthy node may take this long over. */
   public JsonNode call(String method, String path, @Nullable Object body, Duration firstTimeout) {
+    return parse(exchange(method, path, body, firstTimeout).body());
+  }
+
+  /** Takes the cluster's nodes from the description of a table. */
+  void learnNodes(JsonNode description) {
+    nodes.learn(description.path("nodes").findValuesAsText("url"));
+  }
+
+  /** As {@link #call}, for an answer that need not be JSON. */
+  HttpResponse<String> exchange(
+      String method, String path, @Nullable Object body, Duration firstTimeout) {
     long startMs = IoThread.nowMs();
     boolean warned = false;
     Duration firstAnswerWithin = unattended ? OUTAGE : Duration.ZERO;
@@ -146,7 +157,7 @@ public final class Api {
         nodes.reached(node);
         if (response.statusCode() / 100 == 2) {
           response.headers().firstValue(Frames.CLUSTER_HEADER).ifPresent(nodes::tagged);
-          return parse(response.body());
+          return response;
         }
         failure = Http.failure(response.statusCode(), response.body());
       } catch (IOException e) {

@@ -92,6 +92,11 @@ public final class FirthClient implements AutoCloseable {
     return opened;
   }
 
+  /** Follows a streaming table, as in {@code follow("fleet.events").fromLatest()}. */
+  public Follower.Builder follow(String table) {
+    return new Follower.Builder(api, table);
+  }
+
   public Catalog catalog() {
     return new Catalog(api, tables);
   }

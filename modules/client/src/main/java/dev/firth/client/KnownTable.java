@@ -173,7 +173,7 @@ final class KnownTable {
 
   private TableLayout describe(TableName name, Api api) {
     JsonNode description = api.get(pathOf(name));
-    nodes.learn(description.path("nodes").findValuesAsText("url"));
+    api.learnNodes(description);
     return new TableLayout(name, description);
   }
 

@@ -10,6 +10,7 @@ import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -35,9 +36,10 @@ public final class RowPrinter {
    * The first of some rows, with {@code _bucket} and {@code _offset}.
    *
    * @param leftFrom the offset of the first row that found no room, or {@link Long#MAX_VALUE}
+   * @param leftIn that row's bucket, or -1
    */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Printed(byte[] body, long leftFrom) {}
+  public record Printed(byte[] body, long leftFrom, int leftIn) {}
 
   private interface Sink {
     /** Takes the row at an index, and returns its end. */
@@ -50,8 +52,7 @@ public final class RowPrinter {
     Bytes text = new Bytes(Math.toIntExact(RowRuns.bytes(runs) * 3 / 2), MAX_JSON_BYTES);
     JsonRowWriter writer =
         new JsonRowWriter(layout.row(layout.schemaId()), Set.of(), appendingTo(text));
-    long leftFrom = print(runs, writer::writeLine, text::size);
-    return new Printed(text.toArray(), leftFrom);
+    return print(runs, writer::writeLine, text::size, text::toArray);
   }
 
   public static Printed arrow(StreamLayout layout, List<LoggedRows> runs) {
@@ -61,22 +62,22 @@ public final class RowPrinter {
     Sink sink =
         (rows, at, bucket, offset) ->
             writer.add(rows, at, position.clear().put((byte) 0b11).putInt(bucket).putLong(offset));
-    long leftFrom = print(runs, sink, writer::bodyBytes);
-    return new Printed(writer.finish(), leftFrom);
+    return print(runs, sink, writer::bodyBytes, writer::finish);
   }
 
-  private static long print(List<LoggedRows> runs, Sink sink, LongSupplier size) {
+  private static Printed print(
+      List<LoggedRows> runs, Sink sink, LongSupplier size, Supplier<byte[]> body) {
     for (LoggedRows run : runs) {
       ByteBuffer rows = RowBytes.littleEndian(run.bytes());
       int at = rows.position();
       for (long offset = run.offset(); offset < run.endOffset(); offset++) {
         if (size.getAsLong() >= FULL_BYTES) {
-          return offset;
+          return new Printed(body.get(), offset, run.bucket());
         }
         at = sink.add(rows, at, run.bucket(), offset);
       }
     }
-    return Long.MAX_VALUE;
+    return new Printed(body.get(), Long.MAX_VALUE, -1);
   }
 
   private static OutputStream appendingTo(Bytes text) {

@@ -49,12 +49,14 @@ final class FollowApi {
   private final BucketReader reader;
   private final Notice notice;
   private final RowAnswers answers;
+  private final BodyBudget budget;
 
   FollowApi(Loop loop, Node node, Notice notice, BodyBudget budget) {
     this.loop = loop;
     this.node = node;
     this.reader = node.reader();
     this.notice = notice;
+    this.budget = budget;
     this.answers = new RowAnswers(loop, budget);
   }
 
@@ -87,6 +89,43 @@ final class FollowApi {
                     }));
   }
 
+  /** Reads all the buckets of a follower's position. Called on {@code io}. */
+  CompletableFuture<ApiResponse> rowsOfMany(ApiRequest request, Caller caller, Executor io) {
+    TableName name = readable(request, caller);
+    FollowerPosition position = FollowerPosition.parse(request.body());
+    long waitMs = parameter(request, "wait_ms", 0, 0, BucketReader.MAX_WAIT_MS);
+    int maxBytes =
+        (int) parameter(request, "max_bytes", 4 * DEFAULT_BYTES, 1, BucketReader.MAX_BYTES);
+    BooleanSupplier hurry = () -> request.abandoned().getAsBoolean() || notice.given();
+    Function<StreamTable, CompletableFuture<TableRead.Result>> read =
+        table -> {
+          Supplier<TableRead> reads =
+              () -> new TableRead(loop, reader, budget, table, position.readable(table), maxBytes);
+          return unless(hurry, reads.get().start(waitMs), () -> reads.get().start(0));
+        };
+    return Futures.enter(
+        loop::admit,
+        () ->
+            inTable(
+                    name,
+                    position.tableUuid(),
+                    known -> withBuckets(known, position).thenCompose(read))
+                .thenCompose(
+                    found -> {
+                      caller.require(Scope.READ, name);
+                      return answers.print(request, found, io);
+                    }));
+  }
+
+  /** The follower may have heard of a doubling before this node. */
+  private CompletableFuture<StreamTable> withBuckets(StreamTable known, FollowerPosition position) {
+    return position.lastBucket() < known.layout().buckets()
+        ? completedFuture(known)
+        : reader
+            .table(known.ref().name())
+            .thenApply(fresh -> requireUuid(fresh, position.tableUuid(), ErrorCode.NOT_FOUND));
+  }
+
   /** Called on the loop. */
   CompletableFuture<Offsets> offsets(ApiRequest request, TableName name) {
     Position at = timeIn(request);
@@ -115,10 +154,8 @@ final class FollowApi {
    * Reads the table that has a name, without a trip to the store unless it has been dropped. The
    * UUID is only compared, and finds no table, because tokens allow tables by name.
    */
-  private CompletableFuture<BucketPage> inTable(
-      TableName name,
-      @Nullable String uuid,
-      Function<StreamTable, CompletableFuture<BucketPage>> read) {
+  private <T> CompletableFuture<T> inTable(
+      TableName name, @Nullable String uuid, Function<StreamTable, CompletableFuture<T>> read) {
     return node.writes()
         .table(name)
         .thenApply(cached -> requireUuid(cached, uuid, ErrorCode.STALE_TABLE))
@@ -146,10 +183,8 @@ final class FollowApi {
   }
 
   /** Gives up a read that waits, for one that does not, once the condition holds. */
-  private CompletableFuture<BucketPage> unless(
-      BooleanSupplier hurry,
-      CompletableFuture<BucketPage> waiting,
-      Supplier<CompletableFuture<BucketPage>> atOnce) {
+  private <T> CompletableFuture<T> unless(
+      BooleanSupplier hurry, CompletableFuture<T> waiting, Supplier<CompletableFuture<T>> atOnce) {
     cancelIf(hurry, waiting);
     return waiting.exceptionallyCompose(
         error -> waiting.isCancelled() ? atOnce.get() : failedFuture(error));

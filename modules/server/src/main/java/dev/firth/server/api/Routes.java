@@ -119,6 +119,7 @@ public final class Routes {
 
   private void addFollowers(FollowApi follow) {
     router.add("GET", "/api/tables/*/buckets/*/rows", follow::rows);
+    router.add("POST", "/api/tables/*/rows", follow::rowsOfMany);
     json(
         "GET",
         "/api/tables/*/offsets",

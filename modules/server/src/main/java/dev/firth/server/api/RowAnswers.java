@@ -1,19 +1,27 @@
 package dev.firth.server.api;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.rows.LoggedRows;
 import dev.firth.rows.RowPrinter;
+import dev.firth.rows.RowRuns;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
+import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.tables.BucketPage;
+import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /**
  * Prints followers' rows as HTTP answers. Unread answers share their memory with writers' bodies,
@@ -37,31 +45,70 @@ final class RowAnswers {
   }
 
   CompletableFuture<ApiResponse> print(ApiRequest request, BucketPage page, Executor io) {
+    return print(
+        request,
+        page.table(),
+        page.rows(),
+        io,
+        printed ->
+            Map.of(
+                "Firth-Next-Offset", Long.toString(Math.min(page.next(), printed.leftFrom())),
+                "Firth-End-Offset", Long.toString(page.end())));
+  }
+
+  CompletableFuture<ApiResponse> print(ApiRequest request, TableRead.Result found, Executor io) {
+    List<LoggedRows> rows =
+        found.pages().values().stream().flatMap(page -> page.rows().stream()).toList();
+    return print(
+        request,
+        found.table(),
+        rows,
+        io,
+        printed -> Map.of("Firth-Next-Offsets", nextOffsets(found, printed)));
+  }
+
+  private static String nextOffsets(TableRead.Result found, RowPrinter.Printed printed) {
+    ObjectNode offsets = Json.MAPPER.createObjectNode();
+    for (Map.Entry<Integer, BucketPage> page : found.pages().entrySet()) {
+      if (page.getKey() == printed.leftIn()) {
+        return offsets.put(page.getKey().toString(), printed.leftFrom()).toString();
+      }
+      offsets.put(page.getKey().toString(), page.getValue().next());
+    }
+    return offsets.toString();
+  }
+
+  private CompletableFuture<ApiResponse> print(
+      ApiRequest request,
+      StreamTable table,
+      List<LoggedRows> rows,
+      Executor io,
+      Function<RowPrinter.Printed, Map<String, String>> offsetHeaders) {
     boolean arrow = request.headers().getOrDefault("accept", "").contains(ARROW);
-    long bytes = page.bytes();
+    long bytes = RowRuns.bytes(rows);
     if (bytes > 0 && !(budget.hasRoomToWait() && printing.admits(bytes))) {
       throw new FirthException(
           ErrorCode.OVERLOADED, "The node has no memory left for followers' rows; try again");
     }
     return bytes < SMALL_BYTES
-        ? Futures.callOn(io, () -> answer(page, arrow))
-        : printing.count(bytes, loop.serve(() -> answer(page, arrow)));
+        ? Futures.callOn(io, () -> answer(table, rows, arrow, offsetHeaders))
+        : printing.count(bytes, loop.serve(() -> answer(table, rows, arrow, offsetHeaders)));
   }
 
-  private static ApiResponse answer(BucketPage page, boolean arrow) {
-    StreamLayout layout = page.table().layout();
+  private static ApiResponse answer(
+      StreamTable table,
+      List<LoggedRows> rows,
+      boolean arrow,
+      Function<RowPrinter.Printed, Map<String, String>> offsetHeaders) {
+    StreamLayout layout = table.layout();
     RowPrinter.Printed printed =
-        arrow ? RowPrinter.arrow(layout, page.rows()) : RowPrinter.jsonLines(layout, page.rows());
-    return new ApiResponse(
-        200,
-        Map.of(
-            "Content-Type", arrow ? ARROW : JSON_LINES,
-            "Cache-Control", "no-store",
-            "Firth-Next-Offset", Long.toString(Math.min(page.next(), printed.leftFrom())),
-            "Firth-End-Offset", Long.toString(page.end()),
-            "Firth-Table-Uuid", page.table().ref().uuid().toString(),
-            "Firth-Buckets", Integer.toString(layout.buckets()),
-            "Firth-Schema-Id", Integer.toString(layout.schemaId())),
-        printed.body());
+        arrow ? RowPrinter.arrow(layout, rows) : RowPrinter.jsonLines(layout, rows);
+    Map<String, String> headers = new HashMap<>(offsetHeaders.apply(printed));
+    headers.put("Content-Type", arrow ? ARROW : JSON_LINES);
+    headers.put("Cache-Control", "no-store");
+    headers.put("Firth-Table-Uuid", table.ref().uuid().toString());
+    headers.put("Firth-Buckets", Integer.toString(layout.buckets()));
+    headers.put("Firth-Schema-Id", Integer.toString(layout.schemaId()));
+    return new ApiResponse(200, headers, printed.body());
   }
 }

@@ -1,0 +1,147 @@
+package dev.firth.server.api;
+
+import dev.firth.cluster.follow.BucketReader;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.server.net.BodyBudget;
+import dev.firth.tables.BucketPage;
+import dev.firth.tables.StreamTable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One read of many buckets of a table, so that a follower needs only one connection. Used on the
+ * loop.
+ *
+ * <p>It first asks every bucket for the rows that it has now, and hears each answer. Otherwise a
+ * busy bucket, whose rows are in memory, would always beat one that must be read from files. Only
+ * if none has rows does it wait, for whichever gets some first.
+ */
+final class TableRead {
+  private static final int BUCKETS_AT_ONCE = 64;
+
+  /** An answer lists its buckets in a header, which proxies limit to a few kB. */
+  private static final int MAX_PAGES = 128;
+
+  /** One log segment brings rows to many buckets, and their reads end this close together. */
+  private static final long LINGER_MS = 2;
+
+  /** The pages of the buckets that have advanced, all in the table's current schema. */
+  record Result(StreamTable table, SequencedMap<Integer, BucketPage> pages) {}
+
+  private final Loop loop;
+  private final BucketReader reader;
+  private final BodyBudget budget;
+  private final BodyBudget.Claim memory;
+  private final Map<Integer, Long> offsets;
+  private final List<Integer> buckets;
+  private final int maxBytes;
+  private final CompletableFuture<Result> result = new CompletableFuture<>();
+  private final List<CompletableFuture<?>> reads = new ArrayList<>();
+  private final SequencedMap<Integer, BucketPage> pages = new LinkedHashMap<>();
+  private StreamTable table;
+  private long bytes;
+  private int unanswered;
+
+  TableRead(
+      Loop loop,
+      BucketReader reader,
+      BodyBudget budget,
+      StreamTable table,
+      Map<Integer, Long> offsets,
+      int maxBytes) {
+    this.loop = loop;
+    this.reader = reader;
+    this.budget = budget;
+    this.table = table;
+    this.offsets = offsets;
+    this.maxBytes = maxBytes;
+    memory = budget.open();
+    buckets = new ArrayList<>(offsets.keySet());
+    // An answer may be full before every bucket has had its turn.
+    Collections.shuffle(buckets);
+  }
+
+  /** Fails if the read of any bucket does. Cancelling the result ends the wait. */
+  CompletableFuture<Result> start(long waitMs) {
+    var _ =
+        result.whenComplete(
+            (_, _) -> {
+              List.copyOf(reads).forEach(read -> read.cancel(false));
+              memory.release();
+            });
+    sweep(0, waitMs);
+    return result;
+  }
+
+  private void sweep(int from, long waitMs) {
+    int to = Math.min(buckets.size(), from + BUCKETS_AT_ONCE);
+    if (from < to && !isFull()) {
+      read(buckets.subList(from, to), 0, () -> sweep(to, waitMs));
+    } else if (pages.isEmpty() && waitMs > 0) {
+      read(buckets, waitMs, this::finish);
+    } else {
+      finish();
+    }
+  }
+
+  private void read(List<Integer> some, long waitMs, Runnable afterAll) {
+    int share = maxBytes / Math.min(buckets.size(), BUCKETS_AT_ONCE);
+    reads.clear();
+    unanswered = some.size();
+    for (int bucket : some) {
+      if (result.isDone()) {
+        return;
+      }
+      long offset = offsets.getOrDefault(bucket, 0L);
+      CompletableFuture<BucketPage> read = reader.read(table.ref(), bucket, offset, share, waitMs);
+      reads.add(read);
+      Futures.on(
+          read.thenApply(page -> reads.remove(read) && take(bucket, offset, page)),
+          taken -> {
+            if (--unanswered == 0) {
+              loop.execute(afterAll);
+            } else if (taken && waitMs > 0 && pages.size() == 1) {
+              loop.schedule(LINGER_MS, this::finish);
+            }
+          },
+          result::completeExceptionally);
+    }
+  }
+
+  /** A page that finds no room is dropped, and the follower's next call reads it again. */
+  private boolean take(int bucket, long offset, BucketPage page) {
+    if (page.table().layout().revision() > table.layout().revision()
+        || page.table().layout().buckets() > table.layout().buckets()) {
+      table = page.table();
+    }
+    if (result.isDone() || page.next() == offset || isFull()) {
+      return false;
+    } else if (!budget.hasRoomToWait()) {
+      throw BodyBudget.full();
+    }
+    memory.force(page.bytes());
+    bytes += page.bytes();
+    pages.put(bucket, page);
+    return true;
+  }
+
+  private boolean isFull() {
+    return bytes >= maxBytes || pages.size() >= MAX_PAGES;
+  }
+
+  private void finish() {
+    if (!result.isDone()) {
+      // The columns may have changed between two buckets' reads.
+      pages
+          .values()
+          .removeIf(page -> page.table().layout().schemaId() != table.layout().schemaId());
+      result.complete(new Result(table, pages));
+    }
+  }
+}
