@@ -9,6 +9,8 @@ import dev.firth.kafka.metadata.MetadataApi;
 import dev.firth.kafka.metadata.Redirects;
 import dev.firth.kafka.net.Api;
 import dev.firth.kafka.net.KafkaPort;
+import dev.firth.kafka.produce.CreateTopicsApi;
+import dev.firth.kafka.produce.ProduceApi;
 import dev.firth.runtime.Futures;
 import dev.firth.server.Listener;
 import dev.firth.server.NodeServices;
@@ -36,6 +38,8 @@ public record KafkaListener(InetSocketAddress address) implements Listener {
     apis.add(new ConfigsApi(services).api());
     apis.addAll(new MetadataApi(services, brokers).apis());
     apis.addAll(new GroupApis(services, brokers).apis());
+    apis.addAll(new ProduceApi(services, brokers).apis());
+    apis.addAll(new CreateTopicsApi(services).apis());
     return apis;
   }
 }

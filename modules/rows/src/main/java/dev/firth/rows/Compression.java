@@ -1,7 +1,5 @@
 package dev.firth.rows;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import dev.firth.wire.ErrorCode;
@@ -20,11 +18,9 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The ways in which a sender may compress a write. */
-public enum Compression {
+public enum Compression implements Decompressor {
   GZIP(Frames.GZIP, "1f8b08"),
   ZSTD(Frames.ZSTD, "28b52ffd");
-
-  private static final int LEAST_BYTES = 4 << 10;
 
   private final byte code;
   private final String magicInHex;
@@ -69,39 +65,13 @@ public enum Compression {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  /**
-   * Decompresses all of the bytes. Throws INVALID if they are damaged or cut short, and TOO_LARGE
-   * as soon as they expand past the limit.
-   *
-   * @param reserve is told the size of each buffer before it is allocated, and may throw
-   */
+  @Override
   public byte[] expand(ByteBuffer compressed, int limit, LongConsumer reserve) {
-    long capacity = Math.max(LEAST_BYTES, 4L * compressed.remaining());
-    byte[] bytes = new byte[0];
-    int size = 0;
-    try (InputStream in = open(new ByteBufInputStream(Unpooled.wrappedBuffer(compressed)))) {
-      for (; size == bytes.length; capacity *= 2) {
-        if (size > limit) {
-          throw new FirthException(
-              ErrorCode.TOO_LARGE,
-              "The %s data expands to more than %d bytes".formatted(text(), limit));
-        }
-        int next = capacity >= limit ? limit + 1 : (int) capacity;
-        reserve.accept(next);
-        bytes = Arrays.copyOf(bytes, next);
-        size += in.readNBytes(bytes, size, next - size);
-      }
-    } catch (IOException e) {
-      throw new FirthException(
-          ErrorCode.INVALID,
-          "The %s data is damaged: %s"
-              .formatted(text(), requireNonNullElse(e.getMessage(), "it is cut short")));
-    }
-    reserve.accept(size);
-    return Arrays.copyOf(bytes, size);
+    return Decompressor.ofStream(text(), this::open).expand(compressed, limit, reserve);
   }
 
-  private InputStream open(InputStream in) throws IOException {
+  private InputStream open(ByteBuffer compressed) throws IOException {
+    InputStream in = new ByteBufInputStream(Unpooled.wrappedBuffer(compressed));
     return switch (this) {
       // The JDK's reader silently ends at a later member whose header is damaged.
       case GZIP ->

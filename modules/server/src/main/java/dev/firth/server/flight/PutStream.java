@@ -10,6 +10,7 @@ import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.auth.RateLimiter;
 import dev.firth.server.flight.FlightMessages.Data;
+import dev.firth.server.ingest.Allowance;
 import dev.firth.server.ingest.Destination;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Receipt;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.firth.cluster.Writes;
 import dev.firth.rows.BadRows;
-import dev.firth.rows.Compression;
+import dev.firth.rows.Decompressor;
 import dev.firth.rows.format.Swelling;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
@@ -123,7 +123,7 @@ public final class Intake {
    * pool. For a large one the future completes on the pool. The claim grows to the result's size.
    */
   public CompletableFuture<byte[]> expand(
-      Compression compression, ByteBuffer compressed, int limit, BodyBudget.Claim memory) {
+      Decompressor compression, ByteBuffer compressed, int limit, BodyBudget.Claim memory) {
     if (compressed.remaining() <= INLINE_BYTES / 4) {
       try {
         return CompletableFuture.completedFuture(

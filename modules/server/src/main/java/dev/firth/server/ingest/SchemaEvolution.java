@@ -66,13 +66,15 @@ public final class SchemaEvolution {
         .thenCompose(
             first ->
                 first != Answer.Refusal.NO_SCHEMA
-                    ? completedFuture(false)
-                    : intake
-                        .onPool(() -> plan(target, sent))
-                        .thenCompose(
-                            wider ->
-                                Futures.enter(
-                                    loop, () -> commitInTurn(target, wider, sent.caller()))))
+                    ? completedFuture(target)
+                    : addColumnsOfNewWrite(target, sent, io));
+  }
+
+  /** As {@link #addColumns}, for a write that is known to be no retry. */
+  public CompletableFuture<Target> addColumnsOfNewWrite(Target target, Sent sent, Executor io) {
+    return intake
+        .onPool(() -> plan(target, sent))
+        .thenCompose(wider -> Futures.enter(loop, () -> commitInTurn(target, wider, sent.caller())))
         .thenCompose(changed -> changed ? later(target) : completedFuture(target))
         .whenCompleteAsync((_, _) -> {}, io);
   }

@@ -84,6 +84,11 @@ public record Write(
     return new Write(target, id, bucket, rowCount, rows, Basis.Claim.REPEAT, badRows);
   }
 
+  /** The same rows, in a bucket that their sender has chosen. */
+  public Write in(int chosen) {
+    return new Write(target, id, chosen, rowCount, rows, claim, badRows);
+  }
+
   Write withId(String other) {
     return new Write(target, other, bucket, rowCount, rows, claim, badRows);
   }

@@ -1,8 +1,5 @@
-package dev.firth.server.flight;
+package dev.firth.server.ingest;
 
-import dev.firth.server.ingest.Destination;
-import dev.firth.server.ingest.Intake;
-import dev.firth.server.ingest.Receipt;
 import dev.firth.wire.TableName;
 import dev.firth.wire.Timeouts;
 import dev.firth.wire.UnaskedWindow;
@@ -12,10 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * What one call may submit now. While its buckets are crowded, or it has much out, it takes no
- * message that has not been granted room, so HTTP/2's window holds its sender back.
+ * What one Flight call, or one Kafka producer's partition, may submit now. While its buckets are
+ * crowded, or it has much out, it takes no message that has not been granted room, so the
+ * connection's window holds its sender back.
  */
-final class Allowance {
+public final class Allowance {
   private final UnaskedWindow window = new UnaskedWindow();
   private final Intake intake;
   private final Executor home;
@@ -24,7 +22,7 @@ final class Allowance {
   private long grantedBytes;
   private long grantedAtMs;
 
-  Allowance(Intake intake, Executor home) {
+  public Allowance(Intake intake, Executor home) {
     this.intake = intake;
     this.home = home;
   }
@@ -32,18 +30,18 @@ final class Allowance {
   /**
    * A call starts from what the node knows, or each that replaced a refused one would flood too.
    */
-  void begin(TableName table, String id) {
+  public void begin(TableName table, String id) {
     crowded |= intake.crowds().expect(table, id, intake.nowMs()).isPresent();
   }
 
-  boolean permits(long cost) {
+  public boolean permits(long cost) {
     boolean overdue =
         !sentAtMs.isEmpty() && intake.nowMs() - sentAtMs.element() > Timeouts.OVERDUE_MS;
     return hasGrant() || (!crowded && !overdue && window.fits(cost));
   }
 
   /** As {@link Intake#ask}, and keeps what is granted for the next messages. */
-  CompletableFuture<Long> ask(
+  public CompletableFuture<Long> ask(
       Destination destination, int writes, long bytes, long first, long waitedMs) {
     return intake
         .ask(destination, writes, bytes, first, waitedMs, home)
@@ -57,7 +55,7 @@ final class Allowance {
   }
 
   /** Notes that a message is being submitted, and tells whether that is on a grant. */
-  boolean spend(long cost, int messageBytes) {
+  public boolean spend(long cost, int messageBytes) {
     boolean granted = hasGrant();
     grantedBytes -= messageBytes;
     window.sent(cost);
@@ -65,7 +63,7 @@ final class Allowance {
     return granted;
   }
 
-  void answered(String id, Destination destination, long cost, Receipt receipt) {
+  public void answered(String id, Destination destination, long cost, Receipt receipt) {
     crowded = receipt.callsForAsking();
     intake
         .crowds()

@@ -1,0 +1,176 @@
+package dev.firth.kafka.produce;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.kafka.net.Api;
+import dev.firth.kafka.net.Call;
+import dev.firth.rows.KafkaColumns;
+import dev.firth.rows.StreamLayout;
+import dev.firth.rows.WriteRules;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
+import dev.firth.server.NodeServices;
+import dev.firth.server.auth.AuditLog;
+import dev.firth.server.auth.Caller;
+import dev.firth.server.net.Refusals;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Limits;
+import dev.firth.wire.TableName;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Answers CreateTopics, by the calls to the catalog that any client makes for a new table. */
+public final class CreateTopicsApi {
+  private static final Pattern NAME = Pattern.compile("(?=.{1,249}$)[\\w-]+(\\.[\\w-]+)+");
+
+  private static final Map<String, Object> SCHEMA =
+      Map.of(
+          "type",
+          "struct",
+          "fields",
+          List.of(Map.of("id", 1, "name", KafkaColumns.KEY, "type", "binary", "required", false)));
+
+  private final NodeServices services;
+
+  public CreateTopicsApi(NodeServices services) {
+    this.services = services;
+  }
+
+  public List<Api<?>> apis() {
+    return List.of(
+        new Api<>(ApiKeys.CREATE_TOPICS, 2, 4, CreateTopicsRequestData.class, this::createTopics));
+  }
+
+  /** One after another, so that a request cannot flood the store. */
+  private CompletableFuture<CreateTopicsResponseData> createTopics(
+      CreateTopicsRequestData request, Call call) {
+    CreateTopicsResponseData response = new CreateTopicsResponseData();
+    CompletableFuture<?> done = Futures.done();
+    for (CreatableTopic topic : request.topics()) {
+      CreatableTopicResult result =
+          new CreatableTopicResult().setName(topic.name()).setErrorMessage(null);
+      response.topics().add(result);
+      done =
+          done.thenComposeAsync(
+                  _ -> create(topic, request.validateOnly(), call.caller()), services.loop()::admit)
+              .handle((_, error) -> error == null ? result : refuse(Refusals.of(error), result));
+    }
+    return done.thenApply(_ -> response);
+  }
+
+  private CompletableFuture<Void> create(CreatableTopic topic, boolean checkOnly, Caller caller) {
+    if (!NAME.matcher(topic.name()).matches()) {
+      throw new ProduceException(
+          Errors.INVALID_TOPIC_EXCEPTION, "A topic is named as namespace.table");
+    }
+    TableName name = TableName.parse(topic.name());
+    caller.require(Access.Scope.ADMIN, name);
+    Map<String, Object> table =
+        Map.of("name", name.name(), "schema", SCHEMA, "properties", propertiesOf(topic));
+    String namespace = name.namespace().replace('.', '\u001f');
+    if (checkOnly) {
+      return call("HEAD", Map.of(), caller, namespace, "tables", name.name())
+          .thenAccept(
+              answer -> {
+                if (answer.status() != 404) {
+                  requireSuccess(answer);
+                  throw new ProduceException(Errors.TOPIC_ALREADY_EXISTS, name + " exists");
+                }
+              });
+    }
+    return createNamespace(List.of(name.namespace().split("\\.", -1)), caller)
+        .thenCompose(_ -> call("POST", table, caller, namespace, "tables"))
+        .thenAccept(
+            answer -> {
+              audit(answer, caller, "create table", topic.name());
+              requireSuccess(answer);
+            });
+  }
+
+  /** Kafka's own settings are about its files and replicas, and mean nothing here. */
+  private static Map<String, String> propertiesOf(CreatableTopic topic) {
+    Map<String, String> properties = new TreeMap<>(Map.of(WriteRules.KAFKA_VALUE, "raw"));
+    for (var config : topic.configs()) {
+      String value = String.valueOf(config.value());
+      if (config.name().equals("cleanup.policy") && value.contains("compact")) {
+        throw new ProduceException(Errors.INVALID_CONFIG, "Firth has no compacted topics");
+      } else if (config.name().startsWith("firth.")) {
+        properties.put(config.name(), value);
+      }
+    }
+    properties.put(WriteRules.BUCKETING, WriteRules.BY_PRODUCER);
+    WriteRules.of(properties).check(WriteRules.STRICT);
+    int count = topic.assignments().isEmpty() ? topic.numPartitions() : topic.assignments().size();
+    if (count >= 1 && count <= Limits.BUCKETS) {
+      properties.put(StreamLayout.BUCKETS_PROPERTY, Integer.toString(count));
+    } else if (count != -1) {
+      throw new ProduceException(
+          Errors.INVALID_PARTITIONS, "A topic has from 1 to " + Limits.BUCKETS + " partitions");
+    }
+    return properties;
+  }
+
+  /** It may exist, or be beyond the token. Creating the table tells whether that matters. */
+  private CompletableFuture<Void> createNamespace(List<String> levels, Caller caller) {
+    return levels.isEmpty()
+        ? Futures.done()
+        : createNamespace(levels.subList(0, levels.size() - 1), caller)
+            .thenCompose(_ -> call("POST", Map.of("namespace", levels), caller))
+            .thenAccept(
+                answer -> audit(answer, caller, "create namespace", String.join(".", levels)));
+  }
+
+  private CompletableFuture<ApiResponse> call(
+      String method, Map<String, Object> body, Caller caller, String... belowNamespaces) {
+    List<String> path =
+        Stream.concat(Stream.of("v1", "namespaces"), Stream.of(belowNamespaces)).toList();
+    return services
+        .node()
+        .catalog()
+        .handle(new ApiRequest(method, path, Map.of(), Map.of(), Json.write(body), caller));
+  }
+
+  private static void audit(ApiResponse answer, Caller caller, String action, String target) {
+    if (answer.status() / 100 == 2) {
+      AuditLog.done(caller, action, target, List.of());
+    } else if (answer.status() / 100 == 5) {
+      AuditLog.inDoubt(caller, action, target, List.of());
+    }
+  }
+
+  private static void requireSuccess(ApiResponse answer) {
+    if (answer.status() / 100 == 2) {
+      return;
+    }
+    String message =
+        answer.body().length == 0
+            ? "The catalog answered with the status " + answer.status()
+            : Json.read(answer.body(), JsonNode.class).at("/error/message").asText();
+    throw switch (answer.status()) {
+      case 400 -> new FirthException(ErrorCode.INVALID, message);
+      case 401, 403, 404 -> new FirthException(ErrorCode.FORBIDDEN, message);
+      case 409 -> new ProduceException(Errors.TOPIC_ALREADY_EXISTS, message);
+      default -> new FirthException(ErrorCode.UNAVAILABLE, message);
+    };
+  }
+
+  private static CreatableTopicResult refuse(FirthException refusal, CreatableTopicResult result) {
+    Errors error = ProduceException.codeOf(refusal);
+    return result
+        .setErrorCode((error == Errors.INVALID_RECORD ? Errors.INVALID_CONFIG : error).code())
+        .setErrorMessage(refusal.getMessage());
+  }
+}

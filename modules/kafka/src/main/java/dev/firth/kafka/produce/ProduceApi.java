@@ -1,0 +1,206 @@
+package dev.firth.kafka.produce;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.firth.kafka.metadata.Brokers;
+import dev.firth.kafka.metadata.Redirects;
+import dev.firth.kafka.net.Api;
+import dev.firth.kafka.net.Call;
+import dev.firth.kafka.net.Session;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.api.Access;
+import dev.firth.server.NodeServices;
+import dev.firth.server.ingest.Intake;
+import dev.firth.server.net.Refusals;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
+import dev.firth.wire.Timeouts;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers Produce and InitProducerId. */
+public final class ProduceApi {
+  private static final Logger LOG = LoggerFactory.getLogger(ProduceApi.class);
+
+  /** An idempotent producer is told to retry after so long, so that 5 s will do as its timeout. */
+  private static final long ANSWER_MS = 4_000;
+
+  /** A retry may double another producer's records, so its batches wait out any handoff. */
+  private static final long PATIENT_ANSWER_MS = 2 * Timeouts.HANDOFF_MS - Timeouts.SILENT_MS;
+
+  /** Past so many partitions, a connection forgets those that are idle. */
+  private static final int KEPT_PARTITIONS = 4_096;
+
+  private record Partition(String topic, int index) {}
+
+  /** What a connection keeps. */
+  private static final class OfConnection {
+    final Map<Partition, PartitionWriter> writers = new HashMap<>();
+    boolean warned;
+  }
+
+  private final Intake intake;
+  private final Redirects redirects;
+  private final SecureRandom producerIds = new SecureRandom();
+
+  public ProduceApi(NodeServices services, Brokers brokers) {
+    intake = services.intake();
+    redirects = new Redirects(services, brokers);
+  }
+
+  public List<Api<?>> apis() {
+    return List.of(
+        new Api<>(ApiKeys.PRODUCE, 3, 9, ProduceRequestData.class, this::produce),
+        new Api<>(
+            ApiKeys.INIT_PRODUCER_ID, 0, 4, InitProducerIdRequestData.class, this::initProducerId));
+  }
+
+  /** Nothing is stored. An ID has 63 random bits, so it is neither repeated nor guessed. */
+  private CompletableFuture<InitProducerIdResponseData> initProducerId(
+      InitProducerIdRequestData request, Call call) {
+    InitProducerIdResponseData response = new InitProducerIdResponseData();
+    if (request.transactionalId() != null) {
+      warnOnce(call.session(), ProduceException.noTransactions());
+      response.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
+    } else {
+      response.setProducerId(producerIds.nextLong() >>> 1).setProducerEpoch((short) 0);
+    }
+    return CompletableFuture.completedFuture(response);
+  }
+
+  private CompletableFuture<ProduceResponseData> produce(ProduceRequestData request, Call call) {
+    Map<Partition, PartitionWriter> writers = stateOf(call.session()).writers;
+    if (writers.size() > KEPT_PARTITIONS) {
+      writers.values().removeIf(PartitionWriter::isIdle);
+    }
+    Exchange exchange = new Exchange(request, call);
+    ProduceResponseData response = new ProduceResponseData();
+    for (ProduceRequestData.TopicProduceData topic : request.topicData()) {
+      TopicProduceResponse ofTopic = new TopicProduceResponse().setName(topic.name());
+      response.responses().add(ofTopic);
+      for (PartitionProduceData partition : topic.partitionData()) {
+        ofTopic.partitionResponses().add(exchange.start(topic.name(), partition));
+      }
+    }
+    return exchange.finish().thenApply(_ -> response);
+  }
+
+  /** One request's batches, each of which is taken or refused by itself. */
+  private final class Exchange {
+    private final boolean wantsAnswer;
+    private final boolean transactional;
+    private final Call call;
+    private final Session session;
+    private final List<CompletableFuture<Long>> offsets = new ArrayList<>();
+    private final List<CompletableFuture<?>> answered = new ArrayList<>();
+    private long limitMs = ANSWER_MS;
+
+    Exchange(ProduceRequestData request, Call call) {
+      this.wantsAnswer = request.acks() != 0;
+      this.transactional = request.transactionalId() != null;
+      this.call = call;
+      this.session = call.session();
+    }
+
+    /** Returns the partition's answer, which is filled in by the time that {@link #finish} ends. */
+    PartitionProduceResponse start(String topic, PartitionProduceData data) {
+      PartitionProduceResponse response = new PartitionProduceResponse().setIndex(data.index());
+      CompletableFuture<Long> offset = append(topic, data);
+      offsets.add(offset);
+      answered.add(
+          offset.handle(
+              (first, error) ->
+                  error == null
+                      ? response.setBaseOffset(first)
+                      : refuse(topic, Refusals.of(error), response)));
+      return response;
+    }
+
+    CompletableFuture<Void> finish() {
+      Future<?> timer = session.executor().schedule(this::giveUp, limitMs, MILLISECONDS);
+      return Futures.each(answered, each -> each).whenComplete((_, _) -> timer.cancel(false));
+    }
+
+    private CompletableFuture<Long> append(String topic, PartitionProduceData data) {
+      try {
+        if (transactional) {
+          throw ProduceException.noTransactions();
+        }
+        TableName table = TableName.parse(topic);
+        call.caller().require(Access.Scope.WRITE, table);
+        Batch batch =
+            Batch.parse(
+                data.records() instanceof MemoryRecords records
+                    ? records.buffer()
+                    : ByteBuffer.allocate(0));
+        limitMs = batch.isIdempotent() ? limitMs : PATIENT_ANSWER_MS;
+        return stateOf(session)
+            .writers
+            .computeIfAbsent(
+                new Partition(topic, data.index()),
+                _ -> new PartitionWriter(intake, redirects, session, table, data.index()))
+            .append(batch, call);
+      } catch (FirthException refusal) {
+        return CompletableFuture.failedFuture(refusal);
+      }
+    }
+
+    private void giveUp() {
+      FirthException late =
+          new FirthException(
+              ErrorCode.UNAVAILABLE,
+              "The batch was not durable within %d ms. Send it again".formatted(limitMs));
+      offsets.forEach(offset -> offset.completeExceptionally(late));
+    }
+
+    private PartitionProduceResponse refuse(
+        String topic, FirthException refusal, PartitionProduceResponse response) {
+      intake.stats().refused(topic, refusal);
+      if (!refusal.code().retry()) {
+        warnOnce(session, refusal);
+      }
+      if (!wantsAnswer) {
+        session.close(); // As in Kafka, that is the only way to tell such a producer.
+      }
+      return response
+          .setBaseOffset(-1)
+          .setErrorCode(ProduceException.codeOf(refusal).code())
+          .setErrorMessage(refusal.getMessage());
+    }
+  }
+
+  /** Older clients are sent only a code, so their users must find the reason here. */
+  private static void warnOnce(Session session, FirthException refusal) {
+    OfConnection state = stateOf(session);
+    if (!state.warned) {
+      state.warned = true;
+      LOG.warn(
+          "A Kafka producer at {} is refused: {}",
+          session.clientHost(),
+          refusal.getMessage().replaceAll("\\p{Cntrl}", "?"));
+    }
+  }
+
+  private static OfConnection stateOf(Session session) {
+    return session.state(OfConnection.class, OfConnection::new);
+  }
+}
