@@ -1,0 +1,195 @@
+package dev.firth.kafka.produce;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.kafka.KafkaCluster;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Batches that are built by hand, as stock clients send them only after failures. */
+@Timeout(120)
+class ProduceTest {
+  private static final short VERSION = 9;
+  private static final Map<String, String> BY_PRODUCER = Map.of("firth.bucketing", "producer");
+  private static KafkaCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = new KafkaCluster(2);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void batchesAreJudgedByTheirSequenceAndEpochOnEitherNode() throws Exception {
+    String topic = "test.sequences";
+    cluster.createTable(topic, "n int", BY_PRODUCER);
+
+    assertThat(offsetOf(0, topic, batch(0, 0, "{}", "{}"))).isEqualTo(0);
+    assertThat(offsetOf(1, topic, batch(0, 2, "{}"))).isEqualTo(2);
+    for (int node : List.of(0, 1)) {
+      assertThat(offsetOf(node, topic, batch(0, 2, "{}"))).isEqualTo(2);
+      assertThat(errorOf(node, topic, batch(0, 2, "{ }"))).isEqualTo(Errors.INVALID_RECORD);
+      assertThat(errorOf(node, topic, batch(0, 1, "{}"))).isEqualTo(Errors.INVALID_RECORD);
+      for (var gap : List.of(batch(0, 4, "{}"), batch(0, 2, "{}", "{}"), batch(1, 3, "{}"))) {
+        assertThat(errorOf(node, topic, gap)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+      }
+    }
+    assertThat(offsetOf(0, topic, batch(1, 0, "{}"))).isEqualTo(3);
+    assertThat(errorOf(1, topic, batch(0, 3, "{}"))).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+    assertThat(offsetOf(1, topic, batch(1, 1, "{}"))).isEqualTo(4);
+  }
+
+  @Test
+  void aRetryGetsItsOffsetThoughItsRecordsNoLongerFit() throws Exception {
+    String topic = "test.changed";
+    cluster.createTable(
+        topic, "n int", Map.of("firth.bucketing", "producer", "firth.kafka.value", "raw"));
+    assertThat(offsetOf(0, topic, batch(0, 0, "one"))).isEqualTo(0);
+    assertThat(offsetOf(0, topic, batch(0, 1, "two"))).isEqualTo(1);
+
+    update("changed", "'action': 'set-properties', 'updates': {'firth.kafka.value': 'json'}");
+
+    for (int node : List.of(0, 1)) {
+      assertThat(offsetOf(node, topic, batch(0, 1, "two"))).isEqualTo(1);
+      assertThat(send(node, topic, batch(0, 2, "{}", "three")).errorMessage())
+          .contains("Row 2", "not one JSON object", "firth.kafka.value=raw");
+    }
+    assertThat(offsetOf(0, topic, batch(0, 2, "{}"))).isEqualTo(2);
+  }
+
+  @Test
+  void refusalsNameTheSettingThatWouldHelp() throws Exception {
+    String topic = "test.keyed";
+    cluster.createTable(topic, "n int", Map.of("firth.bucket-key", "n"));
+    MemoryRecords idempotent = batch(0, 0, "{\"n\":1}", "{\"n\":2}", "{\"n\":3}");
+    assertThat(send(0, topic, idempotent).errorMessage()).contains("firth.bucketing=producer");
+
+    update("keyed", "'action': 'set-properties', 'updates': {'firth.bucketing': 'producer'}");
+
+    assertThat(offsetOf(0, topic, idempotent)).isEqualTo(0);
+    assertThat(offsetOf(1, topic, idempotent)).isEqualTo(0);
+    assertThat(send(0, topic, batch(0, 3, "{}")).errorMessage()).contains("must not be null");
+    var plain = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
+    assertThat(send(0, topic, plain).errorMessage())
+        .contains("enable.idempotence=true", "firth.write-ids=optional");
+    assertThat(errorOf(0, "test.none", idempotent)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThatThrownBy(
+            () -> update("keyed", "'action': 'remove-properties', 'removals': ['firth.bucketing']"))
+        .hasMessageContaining("cannot unset firth.bucketing");
+    assertThatThrownBy(() -> cluster.createTable("test.odd", "_timestamp long", BY_PRODUCER))
+        .hasMessageContaining("reserved for Kafka's records");
+  }
+
+  @Test
+  void anAdminClientCreatesTopics() throws Exception {
+    try (Admin admin = Admin.create(cluster.config())) {
+      NewTopic topic = new NewTopic("made.here.topic", 3, (short) 3);
+      var checkOnly = new CreateTopicsOptions().validateOnly(true);
+      admin.createTopics(List.of(topic), checkOnly).all().get();
+      admin.createTopics(List.of(topic)).all().get();
+
+      assertThat(offsetOf(0, topic.name(), batch(0, 0, "any bytes"))).isEqualTo(0);
+      assertThat(cluster.send("GET", "/api/tables/" + topic.name(), "")).contains("\"buckets\":3");
+      assertThatThrownBy(() -> admin.createTopics(List.of(topic), checkOnly).all().get())
+          .hasCauseInstanceOf(TopicExistsException.class);
+      Map.of(
+              topic,
+              TopicExistsException.class,
+              new NewTopic("plain", 1, (short) 1),
+              InvalidTopicException.class,
+              new NewTopic("made.many", 1025, (short) 1),
+              InvalidPartitionsException.class,
+              new NewTopic("made.log", 1, (short) 1).configs(Map.of("cleanup.policy", "compact")),
+              InvalidConfigurationException.class)
+          .forEach(
+              (refused, why) ->
+                  assertThatThrownBy(() -> admin.createTopics(List.of(refused)).all().get())
+                      .hasCauseInstanceOf(why));
+    }
+  }
+
+  private static void update(String table, String fields) throws Exception {
+    String body = "{'requirements': [], 'updates': [{" + fields + "}]}";
+    cluster.send("POST", "/iceberg/v1/namespaces/test/tables/" + table, body.replace('\'', '"'));
+  }
+
+  private static MemoryRecords batch(int epoch, int sequence, String... values) {
+    SimpleRecord[] records =
+        Stream.of(values)
+            .map(value -> new SimpleRecord(1_000, value.getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new);
+    return MemoryRecords.withIdempotentRecords(
+        Compression.NONE, 42, (short) epoch, sequence, records);
+  }
+
+  private static long offsetOf(int node, String topic, MemoryRecords batch) throws IOException {
+    PartitionProduceResponse answer = send(node, topic, batch);
+    assertThat(answer.errorCode()).as(answer.toString()).isZero();
+    return answer.baseOffset();
+  }
+
+  private static Errors errorOf(int node, String topic, MemoryRecords batch) throws IOException {
+    return Errors.forCode(send(node, topic, batch).errorCode());
+  }
+
+  /** Sends the batch to partition 1, on a new connection, until its outcome is known. */
+  private static PartitionProduceResponse send(int node, String topic, MemoryRecords batch)
+      throws IOException {
+    ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);
+    var partition = new PartitionProduceData().setIndex(1).setRecords(batch);
+    request
+        .topicData()
+        .add(new TopicProduceData().setName(topic).setPartitionData(List.of(partition)));
+    RequestHeader header = new RequestHeader(ApiKeys.PRODUCE, VERSION, "test", 1);
+    ByteBuffer bytes = new ProduceRequest(request, VERSION).serializeWithHeader(header);
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.kafkaPort(node))) {
+      DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+      out.writeInt(bytes.remaining());
+      out.write(bytes.array(), 0, bytes.remaining());
+      DataInputStream in = new DataInputStream(socket.getInputStream());
+      ByteBuffer reply = ByteBuffer.wrap(in.readNBytes(in.readInt()));
+      var response = (ProduceResponseData) AbstractResponse.parseResponse(reply, header).data();
+      var answer = response.responses().iterator().next().partitionResponses().getFirst();
+      return answer.errorCode() == Errors.REQUEST_TIMED_OUT.code()
+          ? send(node, topic, batch)
+          : answer;
+    }
+  }
+}
