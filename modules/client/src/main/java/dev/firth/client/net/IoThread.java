@@ -27,8 +27,7 @@ public final class IoThread extends Thread {
   private static final long TICKS_PER_MS = 10;
   private static final int TASKS_PER_TURN = 4096;
   private static final int MANY_CLIENTS = 100;
-  private static final int BUSY_TURNS = 3;
-  private static final long NAP_NS = 1_000_000;
+  private static final long BUSY_TURN_NS = 3_000_000;
   private static final int SEND_BYTES = 256 << 10;
   private static final int RECEIVE_BYTES = 64 << 10;
 
@@ -50,8 +49,8 @@ public final class IoThread extends Thread {
   private final Set<Runnable> tickers = new LinkedHashSet<>();
   private final AtomicBoolean asleep = new AtomicBoolean();
   private boolean finished;
-  private int turns;
-  private long turnsSinceNs;
+  private boolean hadWork;
+  private long turnStartNs;
 
   private IoThread(int index) throws IOException {
     super("firth-io-" + index);
@@ -117,6 +116,7 @@ public final class IoThread extends Thread {
       long tickAtMs = 0;
       while (!finished) {
         napIfBusy();
+        turnStartNs = System.nanoTime();
         select(Math.min(tickAtMs, nextTimerMs()) - nowMs());
         runSome(tasks, TASKS_PER_TURN);
         for (long nowMs = nowMs(); nextTimerMs() <= nowMs; ) {
@@ -139,17 +139,13 @@ public final class IoThread extends Thread {
 
   /**
    * Answers to many clients come one by one, microseconds apart. Being woken for each costs more
-   * than reading it, so a thread that keeps being woken lets them gather.
+   * than reading it, on both sides, so a thread that has just had some lets the next ones gather.
    */
   private void napIfBusy() {
-    if (tickers.size() < MANY_CLIENTS || ++turns < BUSY_TURNS) {
-      return;
+    if (hadWork && tickers.size() >= MANY_CLIENTS) {
+      LockSupport.parkNanos(turnStartNs + BUSY_TURN_NS - System.nanoTime());
     }
-    if (System.nanoTime() - turnsSinceNs < NAP_NS && tasks.isEmpty()) {
-      LockSupport.parkNanos(NAP_NS);
-    }
-    turns = 0;
-    turnsSinceNs = System.nanoTime();
+    hadWork = !tasks.isEmpty();
   }
 
   private void select(long waitMs) throws IOException {
@@ -164,6 +160,7 @@ public final class IoThread extends Thread {
 
   private void ready(Runnable socket) {
     asleep.lazySet(false);
+    hadWork = true;
     runSafely(socket);
   }
 

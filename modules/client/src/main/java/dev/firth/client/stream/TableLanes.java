@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * are held until the lanes are empty.
  */
 final class TableLanes {
+  /** What the session keeps it under. */
+  final Object key;
+
   private final Map<Route, Lane> lanes = new LinkedHashMap<>(2);
 
   /** The crowded buckets that have no lane just now. Their next write must still ask. */
@@ -41,12 +44,19 @@ final class TableLanes {
 
   private @Nullable Route coordinator;
 
+  TableLanes(Object key) {
+    this.key = key;
+  }
+
   Collection<Lane> lanes() {
     return lanes.values();
   }
 
-  boolean isEmpty() {
-    return lanes.isEmpty() && held.isEmpty();
+  /** Whether it has no write, and knows nothing that a later one could use. */
+  boolean isAsNew() {
+    return lanes.isEmpty()
+        && held.isEmpty()
+        && (key instanceof Write || (crowded.isEmpty() && coordinator == null));
   }
 
   void add(Write write) {
