@@ -1,11 +1,16 @@
 package dev.firth.server.stream;
 
+import dev.firth.server.net.BlockPool;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
+import dev.firth.wire.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +23,17 @@ final class PartialFrame {
 
   private static final int FIRST_BYTES = 64 << 10;
 
-  private final ByteBuf bytes;
+  private final ByteBuf prefix = Unpooled.buffer(PREFIX_BYTES, PREFIX_BYTES);
+
+  /** No pool has larger buffers than a block, so one that grew would be mapped and zeroed anew. */
+  private final List<ByteBuf> blocks = new ArrayList<>();
+
   private final BodyBudget.Claim memory;
   private int seen;
   private @Nullable FirthException refusal;
 
   PartialFrame(BodyBudget.Claim memory) {
-    bytes = ByteBufAllocator.DEFAULT.directBuffer(PREFIX_BYTES);
+
     this.memory = memory;
   }
 
@@ -46,30 +55,33 @@ final class PartialFrame {
   /** Takes the bytes that belong to this frame, and tells whether they complete it. */
   boolean take(ByteBuf in) {
     if (seen < PREFIX_BYTES) {
-      bytes.writeBytes(in, Math.min(PREFIX_BYTES - seen, in.readableBytes()));
-      seen = bytes.writerIndex();
-      if (seen < PREFIX_BYTES) {
+      prefix.writeBytes(in, Math.min(prefix.writableBytes(), in.readableBytes()));
+      if (prefix.isWritable()) {
         return false;
       }
+      add(prefix.duplicate());
     }
-    int size = sizeAt(bytes);
-    int count = Math.min(size - seen, in.readableBytes());
-    seen += count;
-    memory.moved(count);
-    if (refusal == null && seen > bytes.capacity()) {
-      grow(Math.min(size, Math.max(FIRST_BYTES, 2 * seen)));
-    }
-    if (refusal == null) {
-      bytes.writeBytes(in, count);
-    } else {
-      in.skipBytes(count);
-    }
-    return seen == size;
+    add(in.readSlice(Math.min(sizeAt(prefix) - seen, in.readableBytes())));
+    return seen == sizeAt(prefix);
   }
 
-  /** The whole frame; or only its prefix, when there is a {@link #refusal}. */
-  ByteBuf bytes() {
-    return bytes;
+  /**
+   * The whole frame, or only its prefix when there is a {@link #refusal}. The caller releases it.
+   * If it is on the heap, its bytes never change.
+   */
+  ByteBuf join() {
+    if (refusal != null) {
+      return prefix;
+    } else if (blocks.size() == 1) {
+      return blocks.getFirst().retain();
+    }
+    // A coordinator keeps a spread share on the heap, where this saves it a copy.
+    ByteBuf whole =
+        Frames.isSpreadShare(prefix.getByte(Frames.LENGTH_BYTES))
+            ? Unpooled.buffer(seen, seen)
+            : ByteBufAllocator.DEFAULT.directBuffer(seen, seen);
+    blocks.forEach(whole::writeBytes);
+    return whole;
   }
 
   @Nullable FirthException refusal() {
@@ -77,14 +89,29 @@ final class PartialFrame {
   }
 
   void release() {
-    bytes.release();
+    blocks.forEach(ByteBuf::release);
     memory.release();
   }
 
-  private void grow(int capacity) {
+  private void add(ByteBuf bytes) {
+    memory.moved(bytes.readableBytes());
+    while (bytes.isReadable() && refusal == null) {
+      if (blocks.isEmpty() || !blocks.getLast().isWritable()) {
+        addBlock(
+            Math.min(sizeAt(prefix) - seen, Math.clamp(seen, FIRST_BYTES, Limits.BLOCK_BYTES)));
+      } else {
+        int count = Math.min(bytes.readableBytes(), blocks.getLast().writableBytes());
+        blocks.getLast().writeBytes(bytes, count);
+        seen += count;
+      }
+    }
+    seen += bytes.readableBytes();
+  }
+
+  private void addBlock(int size) {
     try {
-      memory.grow((long) capacity - bytes.capacity());
-      bytes.capacity(capacity);
+      memory.grow(size);
+      blocks.add(BlockPool.SHARED.directBuffer(size, size));
     } catch (FirthException e) {
       refusal = e;
     }

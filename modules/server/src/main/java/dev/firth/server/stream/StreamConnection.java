@@ -126,9 +126,10 @@ final class StreamConnection implements Link.Reader {
     PartialFrame frame = partial;
     if (frame.take(in)) {
       partial = null;
-      serve(frameAt(frame.bytes(), frame.bytes().readableBytes()), frame.refusal());
-      server.relay.count(frame.bytes().writerIndex());
-      server.relay.release(frame.bytes().retain()::release);
+      ByteBuf whole = frame.join();
+      serve(whole.nioBuffer().position(Frames.LENGTH_BYTES).slice(), frame.refusal());
+      server.relay.count(whole.writerIndex());
+      server.relay.release(whole::release);
       frame.release();
     }
   }
