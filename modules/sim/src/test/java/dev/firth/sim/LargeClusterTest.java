@@ -8,6 +8,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.sim.faults.Faults;
 import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Stream;
+import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
 import dev.firth.sim.world.World;
@@ -75,6 +76,15 @@ class LargeClusterTest {
         .as("commits at the quiet pace")
         .isLessThan(160 * MEASURED_MS / 3_000);
     fleet.pauseTwo(Long.getLong("firth.sim.gap", 2_400));
+  }
+
+  /** Every node coordinates, and each write needs most of the others. */
+  @Test
+  void gatewaysKeepBothLimitsThroughAPauseAndTheLossOfATenth() {
+    Fleet fleet = new Fleet(NODES / 2, 1, 64);
+    fleet.startGateways();
+    fleet.pauseOne();
+    fleet.loseATenth();
   }
 
   private static final class Fleet {
@@ -178,8 +188,35 @@ class LargeClusterTest {
       world.run(10_000);
       settle();
       System.out.printf("%d commits, %d conflicts%n", total("commits"), total("commit_conflicts"));
+      printSlowest("With a tenth lost");
+    }
+
+    void startGateways() {
+      for (StreamTable table : tables) {
+        int buckets = table.layout().buckets();
+        for (int first = 0; first < buckets; first++) {
+          IntStream others = world.random().ints(2L * buckets, 0, buckets);
+          writeLater(
+              IntStream.concat(IntStream.of(first), others)
+                  .distinct()
+                  .mapToObj(bucket -> new Stream(rig.clients(), table, bucket, true))
+                  .toList());
+        }
+      }
+      world.run(10_000);
+      printSlowest("With gateways");
+    }
+
+    void pauseOne() {
+      rig.faults().pause(world.pick(hosts), 10_000);
+      world.run(20_000);
+      printSlowest("With a pause");
+    }
+
+    private void printSlowest(String when) {
       System.out.printf(
-          "With a tenth lost, the slowest write was acknowledged in %d ms and visible in %d ms%n",
+          "%s, the slowest write was acknowledged in %d ms and visible in %d ms%n",
+          when,
           rig.ledger().deadlines().slowestAcknowledgedMs(),
           rig.ledger().deadlines().slowestVisibleMs());
     }
@@ -215,6 +252,17 @@ class LargeClusterTest {
             if (writing) {
               stream.write("robot:" + ids++);
               writeLater(stream);
+            }
+          });
+    }
+
+    private void writeLater(List<Stream> gateway) {
+      world.after(
+          world.between(0, 2 * WRITE_EVERY_MS),
+          () -> {
+            if (writing) {
+              WholeWrite.send(gateway, "gateway:" + ids++);
+              writeLater(gateway);
             }
           });
     }
