@@ -12,7 +12,7 @@ from typing import Any
 from measure.hosts import summary
 from measure.hosts.board import Board
 from measure.hosts.plan import Place, Plan
-from measure.hosts.processes import Process, machine_seconds, node_status
+from measure.hosts.processes import Process, machine_seconds, node_in_role, node_status
 
 #: Time for every host to read a moment that has been set, before it comes.
 NOTICE_S = 3
@@ -36,6 +36,8 @@ class Host:
         self._endpoint = self._stores[plan.hosts.index(name) % plan.stores].url
         self._board = Board(self._endpoint)
         self._processes: dict[str, Process] = {}
+        self._cores: dict[str, tuple[float, float]] = {}
+        self._struck: list[str] = []
         self._figures: dict[str, dict[str, Any]] = {place.name: {} for place in self._nodes}
 
     def run(self) -> bool:
@@ -66,11 +68,16 @@ class Host:
         for place in self._nodes:
             self._processes[place.name].kill()
         files = {name: process.most_files for name, process in self._processes.items()}
-        self._board.post(f"figures-{self._name}", {"nodes": self._figures, "files": files})
+        self._board.post(
+            f"figures-{self._name}",
+            {"nodes": self._figures, "files": files, "cores": self._cores, "struck": self._struck},
+        )
         if self._leads:
             hosts = self._gather("figures", plan.hosts)
             (self._logs / "hosts.json").write_text(json.dumps([hosts, self._board.counts()]))
             lines = summary.of_start(hosts) + summary.of_end(hosts)
+            if plan.workload is not None:
+                lines += summary.of_load(hosts)
             if plan.rest_s:
                 lines += summary.of_rest(hosts, counts_before, counts_after, rest, plan.rest_s)
             print(*lines, sep="\n", flush=True)
@@ -148,11 +155,25 @@ class Host:
                 self._board.post("zero", time.time() - clock_s)
         zero = float(self._board.wait_for("zero"))
         pool = ThreadPoolExecutor(len(plan.faults) + 1)
-        list(pool.map(lambda number: self._inflict(number, zero), range(len(plan.faults))))
+        faults = pool.map(lambda number: self._inflict(number, zero), range(len(plan.faults)))
+        self._meter(zero, json.loads(Path(workload).read_text())["seconds"])
+        list(faults)
         if self._leads:
             self._wait_for_line(self._processes["bench"], "checking every row of every version")
             self._board.post("loaded", True)
         self._board.wait_for("loaded")
+
+    def _meter(self, zero: float, seconds: float) -> None:
+        """Notes each process's cores in the timed part: those it had, and those it waited for."""
+        sleep_until(zero)
+        before = {name: (each.ran_s, each.starved_s) for name, each in self._processes.items()}
+        sleep_until(zero + seconds)
+        for name, (ran_s, starved_s) in before.items():
+            each = self._processes[name]
+            self._cores[name] = (
+                (each.ran_s - ran_s) / seconds,
+                (each.starved_s - starved_s) / seconds,
+            )
 
     @staticmethod
     def _wait_for_line(bench: Process, ending: str) -> str:
@@ -167,12 +188,20 @@ class Host:
 
     def _inflict(self, number: int, zero: float) -> None:
         fault = self._plan.faults[number]
-        own = [place for place in self._plan.victims(number) if place.host == self._name]
+        if fault.table is None:
+            own = [place for place in self._plan.victims(number) if place.host == self._name]
+        else:
+            sleep_until(zero + fault.at_s - NOTICE_S)
+            own = [
+                place
+                for place in self._nodes
+                if node_in_role(place.url, fault.table, fault.target) == place.name
+            ]
         victims = [self._processes[place.name] for place in own]
         sleep_until(zero + fault.at_s)
         for victim in victims:
             victim.running.send_signal(signal.SIGKILL if fault.do == "kill" else signal.SIGSTOP)
-            print(f"{time.time() - zero:6.1f} s  {fault.do} {victim.name}", flush=True)
+            self._struck.append(f"{time.time() - zero:6.1f} s  {fault.do} {victim.name}")
         sleep_until(zero + fault.at_s + fault.for_s)
         for victim in victims:
             if fault.do == "kill":
@@ -184,6 +213,8 @@ class Host:
     def _sample(self) -> None:
         with (self._logs / "samples.jsonl").open("w", buffering=1) as samples:
             while True:
+                for process in list(self._processes.values()):
+                    process.meter_threads()
                 each = {name: process.sample() for name, process in list(self._processes.items())}
                 print(json.dumps({"at": time.time(), **machine_seconds(), **each}), file=samples)
                 time.sleep(SAMPLE_S)

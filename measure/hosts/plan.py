@@ -29,10 +29,14 @@ class Fault:
     do: str
     target: str
     count: int = 1
+    table: str | None = None
 
     def __post_init__(self) -> None:
-        if self.do not in ("kill", "pause") or self.target not in ("nodes", "stores"):
-            raise ValueError("a fault must kill or pause nodes or stores")
+        targets = ("nodes", "stores") if self.table is None else ("hot-owner", "committer")
+        if self.do not in ("kill", "pause") or self.target not in targets:
+            raise ValueError(
+                "a fault must kill or pause nodes, stores, or a table's hot-owner or committer"
+            )
 
 
 @dataclass(frozen=True)
@@ -62,7 +66,7 @@ class Plan:
         if self.faults and self.workload is None:
             raise ValueError("faults need a workload")
         for fault in self.faults:
-            if not 0 < fault.count <= len(self.places(fault.target)):
+            if fault.table is None and not 0 < fault.count <= len(self.places(fault.target)):
                 raise ValueError(f"a fault cannot strike {fault.count} {fault.target}")
 
     @staticmethod
@@ -87,6 +91,6 @@ class Plan:
         ]
 
     def victims(self, number: int) -> list[Place]:
-        """Whom a fault strikes. Every host draws the same."""
+        """Whom a fault without a table strikes. Every host draws the same."""
         fault = self.faults[number]
         return random.Random(f"{self.seed} {number}").sample(self.places(fault.target), fault.count)

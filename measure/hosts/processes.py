@@ -1,5 +1,6 @@
 """Starts, measures and ends the processes of one host. It needs Linux."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -25,6 +26,9 @@ class Process:
         self.name = name
         self.log = logs / f"{name}.log"
         self.most_files = 0
+        #: Over all its lives, for how long its threads have run, and waited for a free core.
+        self.ran_s = self.starved_s = 0.0
+        self._thread_ns: dict[str, tuple[int, int]] = {}
         self._command = [str(FIRTH), *arguments]
         self._environment = os.environ | {
             # The stand-in counts requests by access key.
@@ -63,6 +67,27 @@ class Process:
             return 0, 0
         self.most_files = max(self.most_files, files)
         return (int(stat[11]) + int(stat[12])) / TICKS_PER_S, files
+
+    def meter_threads(self) -> None:
+        for thread in Path("/proc").glob(f"{self.running.pid}/task/*"):
+            with contextlib.suppress(OSError):
+                ran, starved, _ = map(int, (thread / "schedstat").read_text().split())
+                ran_before, starved_before = self._thread_ns.get(thread.name, (0, 0))
+                self._thread_ns[thread.name] = ran, starved
+                self.ran_s += (ran - ran_before) / 1e9
+                self.starved_s += (starved - starved_before) / 1e9
+
+
+def node_in_role(url: str, table: str, role: str) -> str | None:
+    """The committer of one of bench's tables, or its fullest bucket's owner."""
+    if (listed := fetch(f"{url}/iceberg/v1/namespaces")) is None:
+        return None
+    [[namespace]] = json.loads(listed)["namespaces"]
+    if (reply := fetch(f"{url}/api/tables/{namespace}.{table}/buckets")) is None:
+        return None
+    found = json.loads(reply)
+    hottest = max(found["buckets"], key=lambda bucket: bucket["committed"])
+    return str(found["committer"] if role == "committer" else hottest["node"])
 
 
 def node_status(url: str) -> dict[str, Any]:

@@ -50,6 +50,18 @@ def of_rest(hosts: list[Any], before: Any, after: Any, start: float, seconds: fl
     ]
 
 
+def of_load(hosts: list[Any]) -> list[str]:
+    lines = [f"Fault: {line}" for line in sorted(line for host in hosts for line in host["struck"])]
+    for kind in ("node", "store", "bench"):
+        each = [c for host in hosts for name, c in host["cores"].items() if name.startswith(kind)]
+        ran, starved = zip(*each, strict=True)
+        lines.append(
+            f"Load: {len(each)} {kind} processes took {sum(ran):.1f} cores, the busiest"
+            f" {max(ran):.2f}, and waited for {sum(starved):.1f} more"
+        )
+    return lines
+
+
 def of_end(hosts: list[Any]) -> list[str]:
     def most_files(kind: str) -> int:
         counts = [n for host in hosts for name, n in host["files"].items() if name.startswith(kind)]
