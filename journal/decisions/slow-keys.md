@@ -68,5 +68,5 @@ Those runs showed what the scenario lacks: the stand-in keeps all of a table's m
 
 ## What is left
 
-- A table whose head or manifests are on the slow process needs 2 to 5 s for each commit, and its readers wait too. Its committers also replace each other to no purpose.
+- A table whose head or manifests are on the slow process needs 2 to 5 s for each commit, and its readers wait too. Its committers also replace each other to no purpose. Commits [now get round slow manifests](slow-metadata-folder.md).
 - Each step of a takeover waits for the slowest of many keys. So a node whose record turns slow under load still costs about 20 s, where it cost the whole of the trouble.

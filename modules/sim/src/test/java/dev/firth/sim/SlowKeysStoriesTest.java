@@ -7,6 +7,7 @@ import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
+import dev.firth.tables.head.Keys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -89,6 +90,25 @@ class SlowKeysStoriesTest {
     story.world.run(20_000);
 
     assertThat(writers.stop().longestWaitMs).isLessThan(1_000);
+    story.end();
+  }
+
+  @Stories
+  void commitsGetRoundASlowFolderAndLeaveNoGarbage(long seed) {
+    Story story = new Story(seed, 1);
+    String usual = Keys.meta(story.table.ref().uuid());
+    String spare = Keys.spareMeta(story.table.ref().uuid());
+    Stream stream = story.stream(0);
+    story.writeFor(stream, 4_000);
+    slow(story, key -> key.startsWith(usual));
+
+    story.writeFor(List.of(stream), 15_000);
+    String list = story.head().table().history().manifestList();
+    assertThat(list).contains(spare);
+
+    story.faults.heal();
+    story.writeFor(List.of(stream), 30_000);
+    story.until(() -> story.rig.store().peek(list.substring(list.indexOf(spare))) == null);
     story.end();
   }
 

@@ -127,6 +127,11 @@ public final class Storage {
     return stuckPuts;
   }
 
+  /** The budget for putting again, under new keys, what is slow to land. */
+  public Hedges renamedHedges() {
+    return renamedHedges;
+  }
+
   public Marks marks() {
     return marks;
   }

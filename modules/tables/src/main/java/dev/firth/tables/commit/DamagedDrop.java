@@ -78,7 +78,7 @@ final class DamagedDrop {
     Head head = stored.head();
     Storage storage = context.storage();
     Uploads uploads =
-        new Uploads(context.root(), head.counter() + 1, context.loop().random().nextLong());
+        new Uploads(context.root(), head.counter() + 1, context.loop().random().nextLong(), false);
     Draft.Next next =
         new Draft(name, head, null, uploads, context.loop().wallMs()).dropUnread(table, purge);
     return Futures.each(next.uploads().entrySet(), o -> storage.put(o.getKey(), o.getValue()))

@@ -14,11 +14,13 @@ import java.util.random.RandomGenerator;
 final class Uploads {
   private final String root;
   private final long counter;
+  private final boolean spareFolder;
   private final RandomGenerator random;
   private final Map<String, byte[]> objects = new LinkedHashMap<>();
 
   /** For the head that will have this counter. */
-  Uploads(String root, long counter, long seed) {
+  Uploads(String root, long counter, long seed, boolean spareFolder) {
+    this.spareFolder = spareFolder;
     this.root = root;
     this.counter = counter;
     this.random = new SplittableRandom(seed);
@@ -41,7 +43,8 @@ final class Uploads {
   }
 
   String name(UUID table, String kind) {
-    return Keys.meta(table, counter, nonce(), kind);
+    return Keys.meta(
+        spareFolder ? Keys.spareMeta(table) : Keys.meta(table), counter, nonce(), kind);
   }
 
   void add(String key, byte[] bytes) {

@@ -82,8 +82,7 @@ final class Sweep {
   }
 
   CompletableFuture<Left> run() {
-    return storage
-        .list(Keys.meta(table.uuid()))
+    return Waves.flatMap(Keys.metaFolders(table.uuid()), Waves.FILES, storage::list)
         .thenCompose(
             listed ->
                 run(listed.stream().filter(o -> Keys.isMeta(o.key())).toList())

@@ -7,6 +7,7 @@ import dev.firth.wire.TableName;
 import java.net.URLDecoder;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.MatchResult;
@@ -98,17 +99,29 @@ public final class Keys {
   }
 
   /**
+   * The prefix of a commit's files when those under {@link #meta(UUID)} are slow to land. A store
+   * may keep a whole folder on one machine.
+   */
+  public static String spareMeta(UUID table) {
+    return table(table) + "spare/meta/";
+  }
+
+  public static List<String> metaFolders(UUID table) {
+    return List.of(meta(table), spareMeta(table));
+  }
+
+  /**
    * Names a metadata object. The name holds its deadline: the highest counter of a head that may be
    * the first to reach it. So once a head with that counter does not reach it, none ever will.
    */
   public static String meta(UUID table, long deadline, String nonce, String kind) {
+    return meta(meta(table), deadline, nonce, kind);
+  }
+
+  /** The same, in either of the {@link #metaFolders}. */
+  public static String meta(String folder, long deadline, String nonce, String kind) {
     String digits = Long.toString(deadline);
-    return meta(table)
-        + "0".repeat(DEADLINE_DIGITS - digits.length())
-        + digits
-        + "-"
-        + nonce
-        + kind;
+    return folder + "0".repeat(DEADLINE_DIGITS - digits.length()) + digits + "-" + nonce + kind;
   }
 
   /** Whether a key or URI is one that {@link #meta(UUID, long, String, String)} made. */
