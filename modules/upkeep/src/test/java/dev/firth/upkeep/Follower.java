@@ -16,6 +16,7 @@ import dev.firth.wire.TableRef;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +66,7 @@ final class Follower {
     return node.loop.await(replay.offsetAt(table, bucket, timeMs));
   }
 
-  /** For each offset from this one on, its row's {@code n}, or null if it was passed over. */
+  /** For each offset from this one on, its row's {@code n}. */
   List<Integer> numbers(int bucket, long offset, int maxBytes) {
     return node.loop.await(follow(bucket, offset, maxBytes));
   }
@@ -73,6 +74,22 @@ final class Follower {
   CompletableFuture<List<Integer>> follow(int bucket, long offset, int maxBytes) {
     List<Integer> numbers = new ArrayList<>();
     return readOn(bucket, offset, maxBytes, numbers).thenApply(_ -> numbers);
+  }
+
+  /** Reads a page of each bucket in turn, as a Kafka consumer does, and counts the rows. */
+  long readInTurn(int buckets, int maxBytes) {
+    long[] offsets = new long[buckets];
+    List<Long> ends = node.table().committed();
+    for (boolean more = true; more; ) {
+      more = false;
+      for (int bucket = 0; bucket < buckets; bucket++) {
+        if (offsets[bucket] < ends.get(bucket)) {
+          offsets[bucket] = page(bucket, offsets[bucket], maxBytes).next();
+          more = true;
+        }
+      }
+    }
+    return Arrays.stream(offsets).sum();
   }
 
   long requestsFor(String suffix) {
@@ -86,10 +103,10 @@ final class Follower {
             page -> {
               int before = into.size();
               for (LoggedRows run : page.rows()) {
-                passOver(run.offset() - first, into);
+                assertThat(run.offset()).isEqualTo(first + into.size());
                 add(run, page.table().layout().row(run.schemaId()), into);
               }
-              passOver(page.next() - first, into);
+              assertThat(page.next()).isEqualTo(first + into.size());
               assertThat(
                       page.bytes() <= maxBytes
                           || page.rows().stream().mapToInt(LoggedRows::rowCount).sum() == 1)
@@ -100,13 +117,6 @@ final class Follower {
                   : readOn(bucket, first, maxBytes, into);
             },
             node.loop);
-  }
-
-  private static void passOver(long size, List<Integer> into) {
-    assertThat(size).isGreaterThanOrEqualTo(into.size());
-    while (into.size() < size) {
-      into.add(null);
-    }
   }
 
   private static void add(LoggedRows run, Field row, List<Integer> into) {

@@ -147,6 +147,27 @@ class ReplayTest {
   }
 
   @Test
+  void unevenBucketsThatAreReadInTurnStayTogetherButNobodyWaitsForOneThatHasStopped() {
+    new Engine(node, "firth.buckets", "16", "firth.compaction.enabled", "false");
+    for (int i = 0; i < 60; i++) {
+      write(1_000, () -> random.nextInt(8) == 0 ? 1 : random.nextInt(1_000), 600);
+    }
+
+    Follower inTurn = follower(8 << 20);
+    assertThat(inTurn.readInTurn(16, 48 << 10)).isEqualTo(next);
+    System.out.println("FIG " + 1.0 * inTurn.parquetBytes / node.flushedBytes);
+
+    long startMs = node.loop.nowMs();
+    follower(8 << 20).numbers(0, 0, PAGE);
+    long aloneMs = node.loop.nowMs() - startMs;
+    Follower beside = follower(8 << 20);
+    beside.page(1, 0, 1);
+    startMs = node.loop.nowMs();
+    assertThat(beside.numbers(0, 0, PAGE)).isEqualTo(logs.get(0));
+    System.out.println("FIG " + aloneMs + " " + (node.loop.nowMs() - startMs));
+  }
+
+  @Test
   void offsetsExpireWithTheHistoryAlsoUnderAFollowerThatHasThemInItsCache() {
     Engine engine = new Engine(node, "firth.buckets", "1", "firth.compaction.files", "4");
     for (int i = 0; i < 10; i++) {

@@ -42,6 +42,8 @@ final class Bisection {
    */
   record Found(long sequence, long from) {}
 
+  private record Round(List<FlushedFile> probes, List<FlushedFile> left) {}
+
   /** See {@link Search#among} for {@code thorough}. */
   Bisection(
       Search search, int bucket, long offset, Predicate<FlushedFile> eligible, boolean thorough) {
@@ -65,29 +67,46 @@ final class Bisection {
     done.add(left.get(left.size() / 2));
     return search
         .files(done.getLast())
-        .thenCompose(files -> probe(files.stream().filter(eligible).toList(), FIRST_PROBES))
+        .thenCompose(files -> probe(files, FIRST_PROBES))
         .thenComposeAsync(_ -> in(manifests, done), search.loop());
   }
 
   private CompletableFuture<Void> probe(List<FlushedFile> files, int width) {
-    List<FlushedFile> left = new ArrayList<>(files);
-    left.removeIf(file -> file.sequence() < lowest || file.sequence() > highest);
-    if (left.isEmpty() || isExact()) {
+    if (files.isEmpty() || isExact()) {
       return Futures.done();
     }
+    FlushedFile.Bounds versions = new FlushedFile.Bounds(lowest, highest);
+    return search
+        .loop()
+        .serve(() -> choose(files, versions, width))
+        .thenCompose(
+            round ->
+                Futures.map(
+                        round.probes,
+                        file ->
+                            search
+                                .open(file)
+                                .thenApply(open -> open.filter(this::narrow).isPresent()))
+                    // Few of the files may have a bucket that seldom gets rows.
+                    .thenCompose(
+                        hits ->
+                            probe(
+                                round.left,
+                                hits.contains(true) ? width : Math.min(2 * width, MOST_PROBES))));
+  }
+
+  /** Picks files to open, evenly from those that are still in question. */
+  private Round choose(List<FlushedFile> files, FlushedFile.Bounds versions, int width) {
+    List<FlushedFile> left = new ArrayList<>(files);
+    left.removeIf(
+        file -> !versions.overlaps(file.sequence(), file.sequence() + 1) || !eligible.test(file));
     int size = left.size();
     int count = Math.min(width, size);
     List<FlushedFile> probes = new ArrayList<>();
     for (int i = count - 1; i >= 0; i--) {
       probes.add(left.remove((int) ((2L * i + 1) * size / (2L * count))));
     }
-    return Futures.map(
-            probes,
-            file -> search.open(file).thenApply(open -> open.filter(this::narrow).isPresent()))
-        // Few of the files may have a bucket that seldom gets rows.
-        .thenComposeAsync(
-            hits -> probe(left, hits.contains(true) ? width : Math.min(2 * width, MOST_PROBES)),
-            search.loop());
+    return new Round(probes, left);
   }
 
   /** Tells whether the file has the bucket. */

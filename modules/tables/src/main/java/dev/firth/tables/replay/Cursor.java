@@ -19,7 +19,8 @@ import java.util.concurrent.CompletableFuture;
  * <p>It reads further ahead each time the follower has to wait, so a slow follower holds little.
  */
 final class Cursor {
-  private final FollowedTable table;
+  private final Cursors cursors;
+  private final Finder finder;
   private final ReadAheadBudget budget;
   private final DecodedRows rows;
   private final int bucket;
@@ -56,8 +57,20 @@ final class Cursor {
   /** {@code sharedBytes} also counts the rows of the other buckets that are decoded with it. */
   private record Started(Span span, long sharedBytes) {}
 
-  Cursor(FollowedTable table, ReadAheadBudget budget, DecodedRows rows, int bucket, long offset) {
-    this.table = table;
+  /** See {@link Search#spans}. */
+  interface Finder {
+    CompletableFuture<List<Span>> spans(long offset, long after, int mostFiles);
+  }
+
+  Cursor(
+      Cursors cursors,
+      Finder finder,
+      ReadAheadBudget budget,
+      DecodedRows rows,
+      int bucket,
+      long offset) {
+    this.cursors = cursors;
+    this.finder = finder;
     this.budget = budget;
     this.rows = rows;
     this.bucket = bucket;
@@ -82,8 +95,10 @@ final class Cursor {
     return readsAhead && position <= offset && offset <= answered;
   }
 
+  /** A follower that has had the last committed row goes on with the owner's log. */
   boolean isIdleSince(long ms) {
-    return turns.admits(1) && (usedMs < ms || !readsAhead);
+    return turns.admits(1)
+        && (usedMs < ms || !readsAhead || answered == cursors.table().committed(bucket));
   }
 
   /** At least one row. The offset must be committed. */
@@ -108,7 +123,7 @@ final class Cursor {
     CompletableFuture<OffsetRows> first =
         (started.isEmpty() && found.isEmpty() ? search() : Futures.done())
             .thenCompose(
-                _ -> started.isEmpty() ? startNext() : rows.get(table, started.getFirst().span));
+                _ -> started.isEmpty() ? startNext() : rows.get(cursors, started.getFirst().span));
     if (!first.isDone() && sequence != Search.UNKNOWN) {
       depth = Math.min(2 * depth, budget.mostFiles());
     }
@@ -143,7 +158,7 @@ final class Cursor {
     while (readsAhead
         && !found.isEmpty()
         && startedFiles < depth
-        && budget.allows(ownBytes + found.getFirst().bytes(), sharedBytes)
+        && hasMemoryForMore()
         && rows.hasRoomFor(found.getFirst())) {
       goOnAfter(startNext());
     }
@@ -151,9 +166,16 @@ final class Cursor {
         && depth > 1
         && searching.isDone()
         && foundFiles < depth
-        && searched < table.table().committed(bucket)) {
+        && searched < cursors.table().committed(bucket)) {
       goOnAfter(search());
     }
+  }
+
+  /** The span that is being read is needed in any case, and does not count. */
+  private boolean hasMemoryForMore() {
+    Started current = started.peekFirst();
+    return current == null
+        || budget.allows(ownBytes - current.span.bytes(), sharedBytes - current.sharedBytes);
   }
 
   private void goOnAfter(CompletableFuture<?> work) {
@@ -165,8 +187,7 @@ final class Cursor {
   private CompletableFuture<Void> search() {
     if (searching.isDone()) {
       searching =
-          table
-              .search(bucket)
+          finder
               .spans(searched, sequence, depth)
               .thenAccept(
                   spans -> {
@@ -181,15 +202,15 @@ final class Cursor {
 
   private CompletableFuture<OffsetRows> startNext() {
     Span span = found.removeFirst();
-    started.add(new Started(span, table.sharedBytes(span)));
+    started.add(new Started(span, cursors.sharedBytes(span)));
     foundFiles -= span.files().size();
     count(started.getLast(), 1);
-    return rows.get(table, span);
+    return rows.get(cursors, span);
   }
 
   private void pass(Started passed) {
     count(passed, -1);
-    if (!table.isFollowedBelow(bucket, passed.span.to())) {
+    if (!cursors.isFollowedBelow(bucket, passed.span.to())) {
       rows.forget(passed.span);
     }
   }

@@ -45,14 +45,14 @@ final class DecodedRows {
     this.cache = new Cache<>(loop, keptBytes, OffsetRows::memoryBytes);
   }
 
-  CompletableFuture<OffsetRows> get(FollowedTable table, Span span) {
+  CompletableFuture<OffsetRows> get(Cursors cursors, Span span) {
     if (span.files().size() == 1) {
-      return get(table, span.files().getFirst(), span.bucket());
+      return get(cursors, span.files().getFirst(), span.bucket());
     }
     return cache.get(
         Key.of(span),
         () ->
-            Futures.map(span.files(), file -> get(table, file, span.bucket()))
+            Futures.map(span.files(), file -> get(cursors, file, span.bucket()))
                 .thenCompose(
                     parts -> {
                       span.files().forEach(file -> cache.remove(Key.of(file, span.bucket())));
@@ -77,7 +77,7 @@ final class DecodedRows {
     return cache;
   }
 
-  private CompletableFuture<OffsetRows> get(FollowedTable table, FlushedFile file, int bucket) {
+  private CompletableFuture<OffsetRows> get(Cursors cursors, FlushedFile file, int bucket) {
     Key key = Key.of(file, bucket);
     // The cache is asked again once the file is open, as another bucket may have got there first.
     return cache
@@ -85,15 +85,15 @@ final class DecodedRows {
         .orElseGet(
             () ->
                 footers
-                    .open(table.table().layout(), file)
+                    .open(cursors.table().layout(), file)
                     .thenCompose(
-                        open -> cache.get(key, () -> decodeWithOthers(table, open, bucket))));
+                        open -> cache.get(key, () -> decodeWithOthers(cursors, open, bucket))));
   }
 
   private CompletableFuture<OffsetRows> decodeWithOthers(
-      FollowedTable table, OpenFile open, int bucket) {
+      Cursors cursors, OpenFile open, int bucket) {
     List<BucketIndex.Entry> others =
-        table.soonNeeded(open).stream()
+        cursors.soonNeeded(open).stream()
             .filter(
                 rows -> rows.bucket() != bucket && !cache.has(Key.of(open.file(), rows.bucket())))
             .toList();

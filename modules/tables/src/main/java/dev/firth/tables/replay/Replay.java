@@ -28,11 +28,11 @@ public final class Replay implements CommittedRows {
   private static final long HEAD_AGE_MS = 2_000;
 
   private final Loop loop;
-  private final Heads heads;
+  private final Timelines timelines;
   private final Search.Sources sources;
   private final DecodedRows rows;
   private final ReadAheadBudget budget;
-  private final Map<TableRef, FollowedTable> tables = new LinkedHashMap<>();
+  private final Map<TableRef, Cursors> tables = new LinkedHashMap<>();
   private final List<Cache<?, ?>> caches = new ArrayList<>();
 
   /**
@@ -46,16 +46,16 @@ public final class Replay implements CommittedRows {
   /** Half of the memory is for decoded rows, and a quarter for files that are being decoded. */
   public Replay(Loop loop, Storage storage, Heads heads, long memoryBytes, long graceMs) {
     this.loop = loop;
-    this.heads = heads;
+    this.timelines = new Timelines(loop, heads, memoryBytes / 32);
     this.headAgeMs = Math.min(HEAD_AGE_MS, graceMs / 2);
     FileReads reads = new FileReads(loop, storage);
-    Listings listings = new Listings(loop, reads, memoryBytes / 8);
+    Listings listings = new Listings(loop, reads, memoryBytes / 32 * 3);
     Footers footers = new Footers(loop, reads, memoryBytes / 8);
     this.sources = new Search.Sources(loop, listings, footers);
     this.rows = new DecodedRows(loop, reads, footers, memoryBytes / 2, memoryBytes / 4);
     this.budget = new ReadAheadBudget(memoryBytes / 2);
     caches.addAll(listings.caches());
-    caches.addAll(List.of(footers.cache(), rows.cache()));
+    caches.addAll(List.of(timelines.cache(), footers.cache(), rows.cache()));
   }
 
   @Override
@@ -66,17 +66,6 @@ public final class Replay implements CommittedRows {
                 FileReads.isUnreadable(error)
                     ? readAgain(ref, bucket, offset, maxBytes)
                     : failedFuture(error));
-  }
-
-  private CompletableFuture<BucketPage> readOnce(
-      TableRef ref, int bucket, long offset, int maxBytes) {
-    FollowedTable table = table(ref);
-    return table
-        .recent(headAgeMs)
-        .filter(timeline -> offset < timeline.table().committed(bucket))
-        .map(CompletableFuture::completedFuture)
-        .orElseGet(table::load)
-        .thenCompose(timeline -> readBy(table, timeline, bucket, offset, maxBytes));
   }
 
   @Override
@@ -91,32 +80,73 @@ public final class Replay implements CommittedRows {
 
   private CompletableFuture<Long> ask(
       TableRef ref, int bucket, Function<Search, CompletableFuture<Long>> question) {
-    FollowedTable table = table(ref);
-    return table.load().thenCompose(_ -> question.apply(table.search(bucket)));
+    return timelines
+        .load(ref)
+        .thenCompose(timeline -> question.apply(new Search(sources, timeline, bucket)))
+        .whenComplete((_, _) -> sweepLater());
   }
 
-  private CompletableFuture<BucketPage> readBy(
-      FollowedTable table, Timeline timeline, int bucket, long offset, int maxBytes) {
-    StreamTable known = timeline.table();
-    if (offset < timeline.floor(bucket)) {
-      throw BucketPage.notKept(known.ref(), bucket, offset, timeline.floor(bucket));
-    }
-    if (offset >= known.committed(bucket)) {
-      return completedFuture(new BucketPage(known, List.of(), offset, offset));
-    }
-    return table
-        .cursor(bucket, offset, () -> new Cursor(table, budget, rows, bucket, offset))
+  /** One that has the offset, if the store's head has it. */
+  private CompletableFuture<Timeline> timeline(TableRef ref, int bucket, long offset) {
+    return timelines
+        .recent(ref, headAgeMs)
+        .filter(timeline -> offset < timeline.table().committed(bucket))
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> timelines.load(ref).whenComplete((_, _) -> sweepLater()));
+  }
+
+  private CompletableFuture<BucketPage> readOnce(
+      TableRef ref, int bucket, long offset, int maxBytes) {
+    return timeline(ref, bucket, offset)
+        .thenCompose(
+            timeline -> {
+              StreamTable table = timeline.table();
+              if (offset < timeline.floor(bucket)) {
+                throw BucketPage.notKept(ref, bucket, offset, timeline.floor(bucket));
+              }
+              return offset < table.committed(bucket)
+                  ? readCommitted(table, bucket, offset, maxBytes)
+                  : completedFuture(new BucketPage(table, List.of(), offset, offset));
+            });
+  }
+
+  private CompletableFuture<BucketPage> readCommitted(
+      StreamTable table, int bucket, long offset, int maxBytes) {
+    Cursors cursors =
+        tables.computeIfAbsent(table.ref(), _ -> new Cursors(table, sources.footers()));
+    cursors.update(table);
+    Cursor cursor =
+        cursors.cursor(
+            bucket,
+            offset,
+            () -> new Cursor(cursors, finder(cursors, bucket), budget, rows, bucket, offset));
+    return cursor
         .read(offset, maxBytes, loop.nowMs())
         .whenComplete(
-            (_, _) ->
-                table.forgetIdleSince(
-                    bucket, budget.hasRoomForFollower() ? Long.MIN_VALUE : Long.MAX_VALUE))
+            (_, _) -> {
+              cursors.forgetIdleSince(
+                  bucket, budget.hasRoomForFollower() ? Long.MIN_VALUE : Long.MAX_VALUE);
+              if (cursors.isEmpty()) {
+                tables.remove(table.ref(), cursors);
+              }
+            })
         .thenApply(
-            runs -> {
-              StreamTable latest = table.table();
-              long next = runs.getLast().offset() + runs.getLast().rowCount();
-              return new BucketPage(latest, runs, next, latest.committed(bucket));
-            });
+            runs ->
+                new BucketPage(
+                    cursors.table(),
+                    runs,
+                    runs.getLast().endOffset(),
+                    cursors.table().committed(bucket)));
+  }
+
+  private Cursor.Finder finder(Cursors cursors, int bucket) {
+    return (offset, after, mostFiles) ->
+        timeline(cursors.table().ref(), bucket, offset)
+            .thenCompose(
+                timeline -> {
+                  cursors.update(timeline.table());
+                  return new Search(sources, timeline, bucket).spans(offset, after, mostFiles);
+                });
   }
 
   /** A file may have been collected during the read, because its snapshot expired or was joined. */
@@ -130,11 +160,6 @@ public final class Replay implements CommittedRows {
                     : readOnce(ref, bucket, offset, maxBytes));
   }
 
-  private FollowedTable table(TableRef ref) {
-    sweepLater();
-    return tables.computeIfAbsent(ref, _ -> new FollowedTable(ref, heads, sources));
-  }
-
   private void sweepLater() {
     if (!sweeping) {
       sweeping = true;
@@ -145,7 +170,8 @@ public final class Replay implements CommittedRows {
   private void sweep() {
     sweeping = false;
     long sinceMs = loop.nowMs() - IDLE_MS;
-    tables.values().removeIf(table -> !table.forgetIdleSince(sinceMs));
+    tables.values().forEach(cursors -> cursors.forgetIdleSince(sinceMs));
+    tables.values().removeIf(Cursors::isEmpty);
     caches.forEach(cache -> cache.removeUnusedSince(sinceMs));
     if (!tables.isEmpty() || !caches.stream().allMatch(Cache::isEmpty)) {
       sweepLater();

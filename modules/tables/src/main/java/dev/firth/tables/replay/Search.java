@@ -214,19 +214,18 @@ final class Search {
         || (!found.isEmpty() && found.getLast().sequence() < manifests.getFirst().minSequence())) {
       return completedFuture(found);
     }
+    List<Manifest> later = manifests.subList(1, manifests.size());
     return files(manifests.getFirst())
-        .thenComposeAsync(
-            files -> {
-              List<FlushedFile> both = oldest(files, eligible, mostFiles);
-              both.addAll(found);
-              both.sort(Comparator.comparingLong(FlushedFile::sequence));
-              return gather(
-                  manifests.subList(1, manifests.size()),
-                  eligible,
-                  mostFiles,
-                  oldest(both, eligible, mostFiles));
-            },
-            sources.loop);
+        .thenCompose(
+            files ->
+                sources.loop.serve(
+                    () -> {
+                      List<FlushedFile> both = oldest(files, eligible, mostFiles);
+                      both.addAll(found);
+                      both.sort(Comparator.comparingLong(FlushedFile::sequence));
+                      return oldest(both, eligible, mostFiles);
+                    }))
+        .thenCompose(more -> gather(later, eligible, mostFiles, more));
   }
 
   /** The eligible files of as many of the first versions as make a batch. */

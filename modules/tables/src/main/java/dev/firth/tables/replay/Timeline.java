@@ -1,6 +1,7 @@
 package dev.firth.tables.replay;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.rows.StreamLayout;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.head.Ancestry;
 import dev.firth.tables.head.Metadata;
@@ -22,14 +23,18 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 final class Timeline {
+  private static final long SNAPSHOT_BYTES = 400;
+
   private final StreamTable table;
   private final List<Append> appends = new ArrayList<>();
 
   /** The offsets before the first append. Rows below them are only in the root, and compacted. */
   private long[] base;
 
-  /** By a snapshot's JSON. The next timeline then parses only the new ones. */
-  private final Map<String, Parsed> parsed = new HashMap<>();
+  /** So that the next timeline parses only the snapshots that are new, or have a new list. */
+  private final Map<SnapKey, Parsed> parsed = new HashMap<>();
+
+  private record SnapKey(long id, @Nullable Long parent, int jsonHash) {}
 
   private static final class Parsed {
     final long[] offsets;
@@ -91,11 +96,12 @@ final class Timeline {
     long[] reached = null;
     boolean afterRoot = false;
     for (Snap snap : mainBranch(history)) {
+      SnapKey key = new SnapKey(snap.id(), snap.parent(), snap.json().hashCode());
       Parsed summary =
-          earlier != null && earlier.parsed.get(snap.json()) instanceof Parsed known
+          earlier != null && earlier.parsed.get(key) instanceof Parsed known
               ? known
               : new Parsed(snap);
-      parsed.put(snap.json(), summary);
+      parsed.put(key, summary);
       boolean flushes = snap.own() && snap.appends() && !summary.root;
       if (summary.offsets.length == 0) {
         afterRoot = summary.root;
@@ -114,6 +120,11 @@ final class Timeline {
         reached = summary.offsets;
       }
     }
+  }
+
+  long memoryBytes() {
+    return StreamLayout.memoryBytes(table.layout().schemas().values())
+        + parsed.size() * (SNAPSHOT_BYTES + (long) Long.BYTES * table.layout().buckets());
   }
 
   StreamTable table() {
