@@ -17,8 +17,16 @@ import java.util.concurrent.CompletableFuture;
  * loop.
  *
  * <p>It reads further ahead each time the follower has to wait, so a slow follower holds little.
+ *
+ * <p>Followers of a file's buckets share its decoding only while they stay close together. With
+ * pages of equal size, those of light buckets would run away. So one that is well ahead of others
+ * gets small pages and reads no further ahead. It never waits: once it has used up its rows, it
+ * goes on.
  */
 final class Cursor {
+  /** A follower that is well ahead gets this part of its decoded rows in one page. */
+  private static final int LEADER_PAGES = 8;
+
   private final Cursors cursors;
   private final Finder finder;
   private final ReadAheadBudget budget;
@@ -31,6 +39,10 @@ final class Cursor {
 
   private final Deque<Span> found = new ArrayDeque<>();
 
+  /** The spans that it has passed, from the oldest that a follower close behind still needs. */
+  private final Deque<Started> lead = new ArrayDeque<>();
+
+  private long leadBytes;
   private int startedFiles;
   private int foundFiles;
   private long ownBytes;
@@ -117,8 +129,13 @@ final class Cursor {
   }
 
   private CompletableFuture<List<LoggedRows>> readInTurn(long offset, int maxBytes) {
+    boolean wasWellAhead = isWellAhead();
     while (!started.isEmpty() && started.getFirst().span.to() <= offset) {
       pass(started.removeFirst());
+    }
+    boolean leavesOthers = wasWellAhead && started.isEmpty();
+    while (!lead.isEmpty() && (leavesOthers || !cursors.isSoonNeeded(lead.getFirst().span))) {
+      leadBytes -= lead.removeFirst().sharedBytes;
     }
     CompletableFuture<OffsetRows> first =
         (started.isEmpty() && found.isEmpty() ? search() : Futures.done())
@@ -134,11 +151,13 @@ final class Cursor {
   private List<LoggedRows> take(OffsetRows first, long offset, int maxBytes) {
     List<LoggedRows> runs = new ArrayList<>();
     long next = offset;
-    long room = maxBytes;
+    long room = isWellAhead() ? Math.min(maxBytes, ownBytes / LEADER_PAGES) : maxBytes;
+    // A page that took all that is decoded would leave nothing with which to slow a leader down.
+    long sharedRoom = budget.windowBytes() / 2;
     for (Started each : started) {
       Span span = each.span;
       OffsetRows ready = runs.isEmpty() ? first : rows.ifReady(span);
-      if (ready == null || next < span.from()) {
+      if (ready == null || next < span.from() || sharedRoom < 0) {
         break;
       }
       int row = (int) (next - span.from());
@@ -149,6 +168,7 @@ final class Cursor {
         room -= runs.getLast().bytes().remaining();
         next += count;
       }
+      sharedRoom -= each.sharedBytes;
     }
     answered = Math.max(answered, next);
     return runs;
@@ -158,6 +178,7 @@ final class Cursor {
     while (readsAhead
         && !found.isEmpty()
         && startedFiles < depth
+        && !isWellAhead()
         && hasMemoryForMore()
         && rows.hasRoomFor(found.getFirst())) {
       goOnAfter(startNext());
@@ -176,6 +197,10 @@ final class Cursor {
     Started current = started.peekFirst();
     return current == null
         || budget.allows(ownBytes - current.span.bytes(), sharedBytes - current.sharedBytes);
+  }
+
+  private boolean isWellAhead() {
+    return leadBytes > budget.windowBytes() || lead.size() > budget.mostFiles();
   }
 
   private void goOnAfter(CompletableFuture<?> work) {
@@ -210,6 +235,8 @@ final class Cursor {
 
   private void pass(Started passed) {
     count(passed, -1);
+    lead.add(passed);
+    leadBytes += passed.sharedBytes;
     if (!cursors.isFollowedBelow(bucket, passed.span.to())) {
       rows.forget(passed.span);
     }

@@ -76,6 +76,12 @@ final class Cursors {
     return needed;
   }
 
+  /** Whether a follower is not far before a span's files, or in them. */
+  boolean isSoonNeeded(Span span) {
+    return footers.ifOpen(span.files().getFirst()) instanceof OpenFile file
+        && !soonNeeded(file).isEmpty();
+  }
+
   /** About the most that decoding a span's files leaves in memory, for all their followers. */
   long sharedBytes(Span span) {
     long bytes = 0;

@@ -34,6 +34,13 @@ final class ReadAheadBudget {
     return followers * MEMORY_PER_FILE <= memoryBytes;
   }
 
+  /**
+   * How much of all their buckets followers may read ahead, or lie apart, while they share files.
+   */
+  long windowBytes() {
+    return memoryBytes / 4;
+  }
+
   int mostFiles() {
     return Math.clamp(memoryBytes / MEMORY_PER_FILE / followers, 1, MOST_FILES);
   }
@@ -45,7 +52,7 @@ final class ReadAheadBudget {
    * @param sharedBytes what is kept for all buckets of the files that it has read ahead
    */
   boolean allows(long ownBytes, long sharedBytes) {
-    return sharedBytes < memoryBytes / 4
+    return sharedBytes < windowBytes()
         && (ownBytes <= memoryBytes / 2 / followers || aheadBytes < memoryBytes / 4);
   }
 
@@ -55,6 +62,6 @@ final class ReadAheadBudget {
    * @param share its bucket's part of the file's rows that have followers
    */
   long reachBytes(double share) {
-    return (long) (memoryBytes * Math.max(share, 1.0 / followers) / 2);
+    return (long) (memoryBytes * Math.max(share, 1.0 / followers) * 3 / 4);
   }
 }
