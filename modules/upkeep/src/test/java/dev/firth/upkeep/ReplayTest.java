@@ -75,6 +75,8 @@ class ReplayTest {
                 .deleteColumn("ts")
                 .commit();
         case 40, 70 -> doubleBuckets(engine);
+        case 45, 47, 49 -> engine.change(table -> table.setDefaultPartitionSpec(0));
+        case 46, 48, 51 -> engine.change(table -> table.setDefaultPartitionSpec(1));
         case 50 -> engine.table().newDelete().deleteFile(engine.files().getFirst()).commit();
         case 60 -> engine.table().rewriteManifests().clusterBy(_ -> 0).commit();
         default -> {}
@@ -149,22 +151,22 @@ class ReplayTest {
   @Test
   void unevenBucketsThatAreReadInTurnStayTogetherButNobodyWaitsForOneThatHasStopped() {
     new Engine(node, "firth.buckets", "16", "firth.compaction.enabled", "false");
-    for (int i = 0; i < 60; i++) {
-      write(1_000, () -> random.nextInt(8) == 0 ? 1 : random.nextInt(1_000), 600);
+    for (int i = 0; i < 40; i++) {
+      write(1_000, () -> random.nextInt(8) == 0 ? 1 : random.nextInt(1_000), 2_000);
     }
 
-    Follower inTurn = follower(8 << 20);
-    assertThat(inTurn.readInTurn(16, 48 << 10)).isEqualTo(next);
-    System.out.println("FIG " + 1.0 * inTurn.parquetBytes / node.flushedBytes);
+    Follower inTurn = follower(32 << 20);
+    assertThat(inTurn.readInTurn(16, 192 << 10)).isEqualTo(next);
+    assertThat(inTurn.parquetBytes).isLessThan(node.flushedBytes * 3 / 2);
 
     long startMs = node.loop.nowMs();
-    follower(8 << 20).numbers(0, 0, PAGE);
+    follower(32 << 20).numbers(0, 0, PAGE);
     long aloneMs = node.loop.nowMs() - startMs;
-    Follower beside = follower(8 << 20);
+    Follower beside = follower(32 << 20);
     beside.page(1, 0, 1);
     startMs = node.loop.nowMs();
     assertThat(beside.numbers(0, 0, PAGE)).isEqualTo(logs.get(0));
-    System.out.println("FIG " + aloneMs + " " + (node.loop.nowMs() - startMs));
+    assertThat(node.loop.nowMs() - startMs).isLessThan(aloneMs + 8 * Follower.TRIP_MS);
   }
 
   @Test
@@ -190,6 +192,27 @@ class ReplayTest {
     node.loop.advance(3 * GRACE_MS);
     assertThat(follower.earliest(0)).isEqualTo(20);
     assertThat(follower.numbers(0, 20, PAGE)).containsExactly(20, 21);
+  }
+
+  @Test
+  void aFileThatIsCollectedDuringAReadGivesTheSameError() {
+    Engine engine = new Engine(node, "firth.buckets", "1");
+    DataFile first = node.firstFile(write(1, () -> 1, 0));
+    write(1, () -> 1, 0);
+    write(1, () -> 1, 0);
+    Follower follower = follower(16 << 20);
+    assertThat(follower.earliest(0)).isZero();
+
+    engine
+        .table()
+        .expireSnapshots()
+        .expireOlderThan(node.loop.wallMs() + 1)
+        .cleanExpiredFiles(false)
+        .commit();
+    node.store.delete(List.of(node.storage.key(first.location()).orElseThrow())).join();
+
+    assertFails(() -> follower.page(0, 0, PAGE), ErrorCode.OFFSET_NOT_KEPT, "offset 0");
+    assertThat(follower.requestsFor(".parquet")).as("reads that went by the old head").isPositive();
   }
 
   @Test

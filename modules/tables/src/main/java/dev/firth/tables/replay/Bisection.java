@@ -6,10 +6,12 @@ import dev.firth.rows.parquet.BucketIndex;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.manifest.Manifest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +44,6 @@ final class Bisection {
    */
   record Found(long sequence, long from) {}
 
-  private record Round(List<FlushedFile> probes, List<FlushedFile> left) {}
-
   /** See {@link Search#among} for {@code thorough}. */
   Bisection(
       Search search, int bucket, long offset, Predicate<FlushedFile> eligible, boolean thorough) {
@@ -65,48 +65,48 @@ final class Bisection {
       return completedFuture(Optional.ofNullable(found));
     }
     done.add(left.get(left.size() / 2));
-    return search
-        .files(done.getLast())
-        .thenCompose(files -> probe(files, FIRST_PROBES))
-        .thenComposeAsync(_ -> in(manifests, done), search.loop());
+    return probe(done.getLast(), new BitSet(), FIRST_PROBES).thenCompose(_ -> in(manifests, done));
   }
 
-  private CompletableFuture<Void> probe(List<FlushedFile> files, int width) {
-    if (files.isEmpty() || isExact()) {
-      return Futures.done();
-    }
+  /**
+   * It asks for the manifest's files in each round, so that a search that waits holds none of them.
+   */
+  private CompletableFuture<Void> probe(Manifest manifest, BitSet opened, int width) {
     FlushedFile.Bounds versions = new FlushedFile.Bounds(lowest, highest);
     return search
-        .loop()
-        .serve(() -> choose(files, versions, width))
+        .files(manifest)
+        .thenCompose(files -> search.loop().serve(() -> choose(files, versions, opened, width)))
         .thenCompose(
-            round ->
+            probes ->
                 Futures.map(
-                        round.probes,
-                        file ->
-                            search
-                                .open(file)
-                                .thenApply(open -> open.filter(this::narrow).isPresent()))
-                    // Few of the files may have a bucket that seldom gets rows.
-                    .thenCompose(
-                        hits ->
-                            probe(
-                                round.left,
-                                hits.contains(true) ? width : Math.min(2 * width, MOST_PROBES))));
+                    probes,
+                    file ->
+                        search.open(file).thenApply(open -> open.filter(this::narrow).isPresent())))
+        .thenCompose(
+            hits -> {
+              // Few of the files may have a bucket that seldom gets rows.
+              int next = hits.contains(true) ? width : Math.min(2 * width, MOST_PROBES);
+              return hits.isEmpty() || isExact() ? Futures.done() : probe(manifest, opened, next);
+            });
   }
 
-  /** Picks files to open, evenly from those that are still in question. */
-  private Round choose(List<FlushedFile> files, FlushedFile.Bounds versions, int width) {
-    List<FlushedFile> left = new ArrayList<>(files);
-    left.removeIf(
-        file -> !versions.overlaps(file.sequence(), file.sequence() + 1) || !eligible.test(file));
-    int size = left.size();
-    int count = Math.min(width, size);
+  /** Picks files evenly from those that are still in question, and marks them as opened. */
+  private List<FlushedFile> choose(
+      List<FlushedFile> files, FlushedFile.Bounds versions, BitSet opened, int width) {
+    Predicate<FlushedFile> inQuestion =
+        eligible.and(file -> versions.overlaps(file.sequence(), file.sequence() + 1));
+    int[] left =
+        IntStream.range(0, files.size())
+            .filter(i -> !opened.get(i) && inQuestion.test(files.get(i)))
+            .toArray();
+    int count = Math.min(width, left.length);
     List<FlushedFile> probes = new ArrayList<>();
-    for (int i = count - 1; i >= 0; i--) {
-      probes.add(left.remove((int) ((2L * i + 1) * size / (2L * count))));
+    for (int i = 0; i < count; i++) {
+      int chosen = left[(int) ((2L * i + 1) * left.length / (2L * count))];
+      opened.set(chosen);
+      probes.add(files.get(chosen));
     }
-    return new Round(probes, left);
+    return probes;
   }
 
   /** Tells whether the file has the bucket. */
