@@ -8,13 +8,13 @@ their versions have been joined. A MB is a million bytes of values.
 
 import http.client
 import itertools
-import re
 import sys
 import tempfile
 import threading
 import time
-import urllib.request
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -78,10 +78,10 @@ def follow(cluster: DevCluster, buckets: list[int]) -> int:
     return rows
 
 
-def ranges_read(cluster: DevCluster) -> float:
-    with urllib.request.urlopen(cluster.url + "/metrics", timeout=60) as answer:
-        pattern = r'firth_store_requests_total\{operation="get_?[rR]ange".*\} (\S+)'
-        return sum(map(float, re.findall(pattern, answer.read().decode())))
+def store_bytes(cluster: DevCluster) -> int:
+    """What the stand-in store has written, to its sockets and its disk."""
+    counts = (Path(f"/proc/{pid}/io").read_text().split() for pid in cluster.store["pids"])
+    return sum(int(words[words.index("wchar:") + 1]) for words in counts)
 
 
 def probe(cluster: DevCluster, stop: threading.Event) -> str:
@@ -101,23 +101,25 @@ def probe(cluster: DevCluster, stop: threading.Event) -> str:
 
 
 def report(cluster: DevCluster, name: str, followers: list[list[int]], row_bytes: int) -> int:
+    cpu, sent, start = cpu_seconds(cluster), store_bytes(cluster), time.monotonic()
+    with ThreadPoolExecutor(len(followers)) as pool:
+        rows = sum(pool.map(follow, itertools.repeat(cluster), followers))
+    took, cpu = time.monotonic() - start, cpu_seconds(cluster) - cpu
+    mb, fetched = rows * row_bytes / 1e6, (store_bytes(cluster) - sent) / 1e6
+    print(f"{name}: {mb:.0f} MB, {mb / took:.0f} MB/s, {mb / cpu:.0f} per core", end="")
+    print(f", {fetched:.0f} MB from the store", flush=True)
+    return rows
+
+
+def beside_writes(cluster: DevCluster, name: str, work: Callable[[], object]) -> None:
     stop = threading.Event()
-    with ThreadPoolExecutor(len(followers) + 1) as pool:
+    with ThreadPoolExecutor(1) as pool:
         acks = pool.submit(probe, cluster, stop)
-        cpu, ranges, start = cpu_seconds(cluster), ranges_read(cluster), time.monotonic()
         try:
-            rows = sum(pool.map(follow, itertools.repeat(cluster), followers))
-            time.sleep(0 if followers else 5)
+            work()
         finally:
             stop.set()
-        took, cpu = time.monotonic() - start, cpu_seconds(cluster) - cpu
-    mb = rows * row_bytes / 1e6
-    print(
-        f"{name}: {mb:.0f} MB at {mb / took:.0f} MB/s on {cpu / took:.2f} cores, {mb / cpu:.0f} MB/s"
-        f" per core, {ranges_read(cluster) - ranges:.0f} requests, {acks.result()}",
-        flush=True,
-    )
-    return rows
+    print(f"{name}: {acks.result()}", flush=True)
 
 
 def main(shape: str, mb_per_s: str, seconds: str, skew: str = "0.5") -> None:
@@ -132,11 +134,13 @@ def main(shape: str, mb_per_s: str, seconds: str, skew: str = "0.5") -> None:
         rows = stream(cluster, shape, float(mb_per_s), float(seconds), float(skew))
         row_bytes = SHAPES[shape][1] + OTHER_BYTES
         every = list(range(BUCKETS))
-        report(cluster, "No follower", [], row_bytes)
-        for _ in range(2):
-            assert report(cluster, "One for each bucket", [[b] for b in every], row_bytes) == rows
+        each = partial(report, cluster, "One for each bucket", [[b] for b in every], row_bytes)
+        beside_writes(cluster, "Without followers", lambda: time.sleep(10))
+        beside_writes(cluster, "With followers", each)
+        for _ in range(3):
+            assert each() == rows
+            report(cluster, "One bucket alone", [[0]], row_bytes)
         assert report(cluster, "One for all, in turn", [every], row_bytes) == rows
-        report(cluster, "One bucket alone", [[0]], row_bytes)
 
 
 if __name__ == "__main__":

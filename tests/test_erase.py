@@ -17,6 +17,7 @@ from pyarrow.fs import FileSelector
 from pyiceberg.avro.file import AvroFile
 
 from dev_cluster import DevCluster, dev_cluster, eventually
+from follower import Page, read
 
 TABLE = "fleet.events"
 # Both sort first in their columns, so they are bounds in the manifests.
@@ -68,6 +69,14 @@ def holders(cluster: DevCluster) -> list[str]:
     return found
 
 
+def follow(cluster: DevCluster, bucket: int) -> Page:
+    def answer() -> Page | None:
+        page = read(cluster.url, TABLE, bucket, offset=0)
+        return None if page.status in (429, 503) else page
+
+    return eventually(answer, "an answer for a follower")
+
+
 def test_an_erased_robot_is_nowhere_on_the_store(tmp_path: Path) -> None:
     with dev_cluster(tmp_path, 3, {"FIRTH_GRACE": "4s"}) as cluster, ThreadPoolExecutor() as pool:
         columns = "robot string, n long, note string"
@@ -98,7 +107,7 @@ def test_an_erased_robot_is_nowhere_on_the_store(tmp_path: Path) -> None:
             before = " ".join(holders(cluster))
             for place in ("/data/", "/_imported/", "/bad-rows/", ".avro"):
                 assert place in before
-            write(cluster, f"{ROBOT}:20", [row(-1020, True)])
+            bucket = write(cluster, f"{ROBOT}:20", [row(-1020, True)])["parts"][0]["bucket"]
             tag = {"action": "set-snapshot-ref", "ref-name": "billing", "type": "tag"}
             updates = [tag | {"snapshot-id": table.metadata.current_snapshot_id}]
             path = "/iceberg/v1/namespaces/fleet/tables/events"
@@ -109,6 +118,7 @@ def test_an_erased_robot_is_nowhere_on_the_store(tmp_path: Path) -> None:
             assert blocked.returncode == 1
             assert "tag 'billing'" in blocked.stdout
             assert "/rows/" in " ".join(holders(cluster))
+            assert follow(cluster, bucket).rows()
 
             def erased_by(node: int) -> int:
                 counters = cluster.request("GET", "/api/status", node=node)[1]["counters"]
@@ -125,6 +135,7 @@ def test_an_erased_robot_is_nowhere_on_the_store(tmp_path: Path) -> None:
 
             assert (status["state"], status["rows"]) == ("erased", 72)
             assert holders(cluster) == []
+            assert follow(cluster, bucket).error()["code"] == "offset_not_kept"
             assert write(cluster, f"{ROBOT}:0", [row(-1000, True)])["parts"][0]["duplicate"]
         finally:
             stop.set()

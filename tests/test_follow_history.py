@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from dev_cluster import DevCluster, dev_cluster, eventually
-from follower import read, read_from_any
+from follower import read_from_any
 
 TABLE = "fleet.trips"
 BUCKETS = 2
@@ -42,7 +42,7 @@ def follow(cluster: DevCluster, url: str) -> list[dict[str, Any]]:
     return rows
 
 
-def test_rows_outlast_compaction_and_thinning_but_not_an_erasure(tmp_path: Path) -> None:
+def test_rows_outlast_compaction_and_thinning(tmp_path: Path) -> None:
     with dev_cluster(tmp_path, 2, {"FIRTH_GRACE": "4s"}) as cluster:
         settings = ["--set=firth.compaction.files=2", "--set=firth.recent-snapshots=2"]
         layout = ["--key=robot", f"--buckets={BUCKETS}", "--partition-by=site"]
@@ -65,12 +65,3 @@ def test_rows_outlast_compaction_and_thinning_but_not_an_erasure(tmp_path: Path)
         for node in cluster.nodes:
             assert follow(cluster, node.http) == expected
         assert offsets(cluster, "2020-01-01T00:00:00Z") == [0] * BUCKETS
-
-        cluster.firth("erase", TABLE, "--where=robot=r1")
-        erased = next(row for row in expected if row["robot"] == "r1")
-        write(cluster, number + 1)
-        for node in cluster.nodes:
-            page = read(node.http, TABLE, erased["_bucket"], offset=erased["_offset"])
-            assert page.error()["code"] == "offset_not_kept"
-            later = sorted(row["n"] for row in follow(cluster, node.http))
-            assert later == list(range(len(expected), len(expected) + 10))
