@@ -72,6 +72,21 @@ final class KeyRuns {
     return new Run(run.share(), at, row, end - row);
   }
 
+  /** Whether {@link #addByFirstKey} can take a run: it is a whole share, and a short one. */
+  static boolean isShortShare(Run run, LoggedRows share) {
+    return run.rowCount() == share.rowCount() && share.bytes().remaining() <= RUN_BYTES;
+  }
+
+  /** Takes a share as one run, and reads only its first key. The caller must check the others. */
+  void addByFirstKey(Run share, Field source, ByteBuffer rows) {
+    int key = source.indexOf(keyFieldId);
+    addKey(source.children[key], rows, RowBytes.find(source, rows, share.start(), key));
+    runs.add(
+        new Keyed(
+            share.share(), share.start(), 0, share.rowCount(), rows.remaining(), runs.size()));
+    bytes += rows.remaining();
+  }
+
   /** In order of key, and for one key in the order in which they were added. */
   List<Keyed> sorted() {
     List<Keyed> sorted = new ArrayList<>(runs.size());

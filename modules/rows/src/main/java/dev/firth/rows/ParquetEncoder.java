@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.Metrics;
 
 /**
@@ -29,6 +30,10 @@ public final class ParquetEncoder {
   static final long UNLOGGED = -1;
 
   private static final Partition NO_PARTITION = new Partition(List.of());
+
+  /** A flush's columns hold one row group at a time, and start with room for so many rows. */
+  private static final int USUAL_GROUP_ROWS = 2_048;
+
   private static final int FETCHED_RUNS = 32;
   private static final int FETCHED_RUN_BYTES = 8 << 10;
 
@@ -46,6 +51,7 @@ public final class ParquetEncoder {
   private final Set<Integer> filteredFields;
   private final int metricsColumns;
   private final boolean flush;
+  private final AtomicBoolean mixedKeys;
 
   /** The constructor compiles every share's schema, so that later threads only read this. */
   private final Map<Integer, Field> sources = new HashMap<>();
@@ -54,6 +60,17 @@ public final class ParquetEncoder {
 
   /** The shares' buffers must stay valid for as long as files are asked for. */
   public ParquetEncoder(StreamLayout layout, List<LoggedRows> unordered) {
+    this(layout, unordered, new AtomicBoolean());
+  }
+
+  /**
+   * Most shares have one key, so they are sorted by their first, which spares a pass over all rows.
+   * If one turns out to have more, its file is begun again.
+   *
+   * @param mixedKeys is then set. A table's flushes share it, so that only one is begun in vain.
+   */
+  public ParquetEncoder(StreamLayout layout, List<LoggedRows> unordered, AtomicBoolean mixedKeys) {
+    this.mixedKeys = mixedKeys;
     this.layout = layout;
     this.shares = inOrder(unordered);
     this.target = Field.row(layout.schema().columns(), layout.spec());
@@ -156,11 +173,14 @@ public final class ParquetEncoder {
 
   private EncodedFile write(
       Partition partition, Group group, PartitionFinder finder, ByteBufAllocator allocator) {
-    try (ParquetFile file = new ParquetFile(target, bucketColumn, offsetColumn, group.rowCount())) {
-      if (flush) {
-        addSorted(group, file, finder);
-      } else {
+    boolean byFirstKey = layout.hasKey() && !mixedKeys.get();
+    int firstRows = flush ? Math.min(group.rowCount(), USUAL_GROUP_ROWS) : group.rowCount();
+    try (ParquetFile file = new ParquetFile(target, bucketColumn, offsetColumn, firstRows)) {
+      if (!flush) {
         group.forEach(run -> add(run, file, finder));
+      } else if (!addSorted(group, file, finder, byFirstKey)) {
+        mixedKeys.set(true);
+        return write(partition, group, finder, allocator);
       }
       FinishedFile finished = file.finish();
       Metrics metrics = finished.metrics(metricsColumns, filteredFields);
@@ -168,25 +188,34 @@ public final class ParquetEncoder {
     }
   }
 
-  private void addSorted(Group group, ParquetFile file, PartitionFinder finder) {
+  /** Gives up, and answers false, if a share that was placed by its first key has another. */
+  private boolean addSorted(
+      Group group, ParquetFile file, PartitionFinder finder, boolean byFirstKey) {
     file.sortedBy(target.leavesBefore(target.children[target.indexOf(layout.sortFieldId())].name));
     KeyRuns section = new KeyRuns(layout.keyFieldId());
     Prefetch prefetch = new Prefetch();
     for (Run whole : group) {
       LoggedRows share = shares.get(whole.share());
       ByteBuffer rows = RowBytes.littleEndian(share.bytes());
+      if (byFirstKey && KeyRuns.isShortShare(whole, share) && !section.isFull()) {
+        section.addByFirstKey(whole, finder.source(share), rows);
+        continue;
+      }
       fetch(whole, prefetch);
       Run left = section.add(whole, share.bucket(), finder.source(share), rows);
       while (left.rowCount() > 0) {
-        addSection(section, file, finder);
+        if (!addSection(section, file, finder, byFirstKey)) {
+          return false;
+        }
         section = new KeyRuns(layout.keyFieldId());
         left = section.add(left, share.bucket(), finder.source(share), rows);
       }
     }
-    addSection(section, file, finder);
+    return addSection(section, file, finder, byFirstKey);
   }
 
-  private void addSection(KeyRuns section, ParquetFile file, PartitionFinder finder) {
+  private boolean addSection(
+      KeyRuns section, ParquetFile file, PartitionFinder finder, boolean checkKeys) {
     GroupSize size = GroupSize.ofFlush(section.bytes(), target.leaves);
     List<KeyRuns.Keyed> runs = section.sorted();
     Prefetch prefetch = new Prefetch();
@@ -202,9 +231,13 @@ public final class ParquetEncoder {
         groupBytes = 0;
       }
       add(next.run(), file, finder);
+      if (checkKeys && !file.lastHadOneKey()) {
+        return false;
+      }
       groupBytes += next.bytes();
     }
     file.endGroup();
+    return true;
   }
 
   private void add(Run run, ParquetFile file, PartitionFinder finder) {

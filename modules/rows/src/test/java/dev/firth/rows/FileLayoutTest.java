@@ -16,10 +16,12 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
@@ -37,6 +39,8 @@ import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a reader of one key can skip, in flushed and merged files. */
 class FileLayoutTest {
@@ -73,6 +77,51 @@ class FileLayoutTest {
     for (int robot = 0; robot < 1_000; robot += 97) {
       assertThat(readFor("robot-" + robot, file)).hasSizeBetween(1, logged.size() * 3 / 100);
     }
+  }
+
+  /**
+   * The other key follows a stride's end, is a prefix or a repeat of the first, or differs late.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "1, m, a",
+    "1, m, z",
+    "1023, m, a",
+    "1024, m, a",
+    "3, mm, m",
+    "3, m, mm",
+    "1, *z, *a"
+  })
+  void aShareWithASecondKeyIsSortedByBoth(int rowsBefore, String first, String second) {
+    List<LoggedRows> shares = new ArrayList<>();
+    List<String> mixed = new ArrayList<>(Collections.nCopies(rowsBefore, first));
+    mixed.add(second);
+    for (List<String> keys : List.of(mixed, List.of(first), List.of(second), List.of("n"))) {
+      List<Record> rows =
+          keys.stream()
+              .map(
+                  key ->
+                      GenericRecord.create(SCHEMA).copy("key", key.replace("*", "k".repeat(600))))
+              .toList();
+      shares.add(new LoggedRows(0, offsets[0], rows.size(), 0, Reference.encode(SCHEMA, rows)));
+      rows.forEach(row -> logged.add(row.copy("_bucket", 0, "_offset", offsets[0]++)));
+    }
+    AtomicBoolean mixedKeys = new AtomicBoolean();
+
+    EncodedFile file = new ParquetEncoder(LAYOUT, shares, mixedKeys).encode(0, 1, HEAP).getFirst();
+
+    assertThat(Reference.read(SCHEMA, file)).isEqualTo(sorted());
+    assertThat(mixedKeys).isTrue();
+  }
+
+  @Test
+  void sharesOfOneKeyEachAreEncodedAtTheFirstTry() {
+    AtomicBoolean mixedKeys = new AtomicBoolean();
+
+    new ParquetEncoder(LAYOUT, shares(3_000, 20, i -> "robot-" + i % 700), mixedKeys)
+        .encode(0, 1, HEAP);
+
+    assertThat(mixedKeys).isFalse();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.firth.rows.parquet;
 import dev.firth.rows.format.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The levels and plain values that one column has gathered for its next page. */
@@ -108,6 +109,26 @@ final class Column {
     int rest = length - Bounds.PREFIX_BYTES;
     tails.add(new Tail(values.size(), source.slice(at + Bounds.PREFIX_BYTES, rest)));
     tailBytes += rest;
+  }
+
+  /**
+   * Whether all values from this index of {@link #values} on are the given one, and short. If that
+   * is empty, it is first set to the first of them.
+   */
+  boolean repeats(int from, Bytes value) {
+    if (!tails.isEmpty()) {
+      return false;
+    }
+    if (value.size() == 0) {
+      value.put(
+          values, from, leaf.width() > 0 ? leaf.width() : Integer.BYTES + values.getInt(from));
+    }
+    byte[] all = values.array();
+    int end = values.size();
+    int width = value.size();
+    return end - from >= width
+        && Arrays.equals(all, from, from + width, value.array(), 0, width)
+        && Arrays.equals(all, from, end - width, all, from + width, end);
   }
 
   long plainBytes() {

@@ -1,5 +1,6 @@
 package dev.firth.rows.parquet;
 
+import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.ColumnBatch;
 import dev.firth.rows.format.Field;
 import java.nio.ByteBuffer;
@@ -46,7 +47,9 @@ public final class ParquetFile implements AutoCloseable {
   private final BucketIndex buckets = new BucketIndex();
   private int rows;
   private int groupFirstRow;
-  private boolean sorted;
+  private @Nullable Column sortColumn;
+  private final Bytes lastKey = new Bytes(32);
+  private boolean lastHadOneKey;
   private long sinceStride;
 
   /** The rows' buffers must not change until the file has been copied. */
@@ -103,8 +106,11 @@ public final class ParquetFile implements AutoCloseable {
     }
     int firstRow = rows;
     int at = start;
+    lastKey.truncate(0);
+    lastHadOneKey = true;
     while (rows < firstRow + count) {
       int fromRow = rows;
+      int keysFrom = sortColumn == null ? 0 : sortColumn.values.size();
       int strideRows = Math.min(firstRow + count - rows, STRIDE_ROWS);
       int copiedBytes = rowBytes > SHORT_ROW_BYTES ? 0 : Math.min(rowBytes * strideRows, STRIDE);
       shredder.open(littleEndian, at, Math.min(copiedBytes, littleEndian.limit() - at));
@@ -113,6 +119,7 @@ public final class ParquetFile implements AutoCloseable {
         columns[bucketColumn].count(fromRow, rows, place.bucket, 0);
         columns[offsetColumn].count(fromRow, rows, place.offset + fromRow - firstRow, 1);
       }
+      lastHadOneKey &= sortColumn != null && sortColumn.repeats(keysFrom, lastKey);
       if (strideIsOver()) {
         sinceStride = 0;
         cutPages(false);
@@ -130,7 +137,12 @@ public final class ParquetFile implements AutoCloseable {
   /** Says that the rows will come in order of the column with this place among the leaves. */
   public void sortedBy(int column) {
     chunks[column].markSortKey();
-    sorted = true;
+    sortColumn = columns[column];
+  }
+
+  /** True only if the rows of the last {@link #add} all had the same value in that column. */
+  public boolean lastHadOneKey() {
+    return lastHadOneKey;
   }
 
   /** Ends the row group, if it has a row. */
@@ -138,7 +150,7 @@ public final class ParquetFile implements AutoCloseable {
     if (rows == groupFirstRow) {
       return;
     }
-    if (sorted && isMostlyLongValues()) {
+    if (sortColumn != null && isMostlyLongValues()) {
       Arrays.stream(chunks).forEach(Chunk::leaveUncompressed);
     }
     cutPages(true);
