@@ -1,6 +1,5 @@
 package dev.firth.cluster.flush;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 
@@ -38,13 +38,18 @@ public final class FlushWriter {
     private final CompletableFuture<Void> leadingFilesStored = new CompletableFuture<>();
     private Runnable afterEachFile = () -> {};
 
-    private Encoded(StreamLayout layout, List<LoggedRows> rows, AtomicBoolean mixedKeys, ByteBufAllocator allocator) {
+    private Encoded(
+        StreamLayout layout,
+        List<LoggedRows> rows,
+        AtomicBoolean mixedKeys,
+        ByteBufAllocator allocator) {
       ranges = ranges(rows);
       Map<Integer, List<LoggedRows>> bySpec =
           rows.stream().collect(groupingBy(LoggedRows::specId, TreeMap::new, toList()));
       try {
         bySpec.forEach(
-            (specId, shares) -> parts.add(OfSpec.encode(layout.in(specId), shares, mixedKeys, allocator)));
+            (specId, shares) ->
+                parts.add(OfSpec.encode(layout.in(specId), shares, mixedKeys, allocator)));
       } catch (RuntimeException | OutOfMemoryError failure) {
         parts.forEach(part -> part.first().forEach(file -> file.bytes().release()));
         throw failure;
@@ -76,7 +81,11 @@ public final class FlushWriter {
    */
   private record OfSpec(
       PartitionSpec spec, ParquetEncoder encoder, int firstCount, List<EncodedFile> first) {
-    static OfSpec encode(StreamLayout layout, List<LoggedRows> shares, AtomicBoolean mixedKeys, ByteBufAllocator allocator) {
+    static OfSpec encode(
+        StreamLayout layout,
+        List<LoggedRows> shares,
+        AtomicBoolean mixedKeys,
+        ByteBufAllocator allocator) {
       ParquetEncoder encoder = new ParquetEncoder(layout, shares, mixedKeys);
       int count = Math.min(encoder.files(), FIRST_FILES);
       return new OfSpec(layout.spec(), encoder, count, encoder.encode(0, count, allocator));
@@ -97,7 +106,8 @@ public final class FlushWriter {
         .encodedColumns()
         .run(
             layout.schema().idToName().size(),
-            () -> context.loop().bulk(() -> new Encoded(layout, shares.get(), mixedKeys, allocator)));
+            () ->
+                context.loop().bulk(() -> new Encoded(layout, shares.get(), mixedKeys, allocator)));
   }
 
   /** The incarnation is the one whose log holds the rows. */
