@@ -29,6 +29,9 @@ public final class JsonRow implements SentRow<IOException> {
   private static final JsonFactory UTF8_JSON =
       RowParser.JSON.rebuild().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
 
+  /** Faster, for text that is known to be UTF-8. */
+  private static final JsonFactory CHECKED_JSON = new Utf8JsonParser.Factory(RowParser.JSON);
+
   private final Field columns;
   private final RowParser parser;
   private final @Nullable UnknownFields unknown;
@@ -61,13 +64,13 @@ public final class JsonRow implements SentRow<IOException> {
     parser.readTyped();
   }
 
-  /** Starts on a range of text. The caller moves the parser to each row's first token. */
+  /** Starts on a range of valid UTF-8. The caller moves the parser to each row's first token. */
   public JsonParser open(byte[] utf8, int from, int to) throws IOException {
     text = utf8;
     base = from;
     end = from;
     malformed = null;
-    json = UTF8_JSON.createParser(utf8, from, to - from);
+    json = CHECKED_JSON.createParser(utf8, from, to - from);
     return json;
   }
 

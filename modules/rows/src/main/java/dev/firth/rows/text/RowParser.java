@@ -186,7 +186,10 @@ public final class RowParser {
   }
 
   private void string(Field field, JsonParser json) throws IOException {
-    if (field.kind == Kind.STRING && json instanceof Utf8JsonParser utf8 && utf8.copyString(out)) {
+    if (json instanceof Utf8JsonParser utf8
+        && (field.kind == Kind.STRING
+            ? utf8.copyString(out)
+            : field.kind == Kind.BINARY && utf8.copyBase64(out))) {
       return;
     } else if (times.truncates() && truncatedTime(field, json)) {
       return;

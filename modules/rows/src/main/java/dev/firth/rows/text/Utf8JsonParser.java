@@ -12,7 +12,9 @@ import dev.firth.rows.format.Bytes;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Base64;
 
 /**
  * Jackson's parser of UTF-8, which can also hand over a string's bytes without decoding them.
@@ -27,7 +29,7 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
   private static final String ESCAPED = "\"\\/\b\f\n\r\t";
   private static final int UNIT_CHARS = 6;
 
-  /** Takes every stream for UTF-8 without a byte-order mark. */
+  /** Takes every stream and array for UTF-8 without a byte-order mark. */
   public static final class Factory extends JsonFactory {
     private static final long serialVersionUID = 1L;
 
@@ -40,13 +42,29 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
       ByteQuadsCanonicalizer names = _byteSymbolCanonicalizer.makeChild(_factoryFeatures);
       return new Utf8JsonParser(context, _parserFeatures, in, names);
     }
+
+    @Override
+    protected JsonParser _createParser(byte[] text, int from, int length, IOContext context) {
+      ByteQuadsCanonicalizer names = _byteSymbolCanonicalizer.makeChild(_factoryFeatures);
+      return new Utf8JsonParser(context, _parserFeatures, names, text, from, from + length);
+    }
   }
 
-  private final Bytes unescaped = new Bytes(1024);
+  private final Bytes unescaped = new Bytes(0);
 
   private Utf8JsonParser(
       IOContext context, int features, InputStream in, ByteQuadsCanonicalizer names) {
     super(context, features, in, null, names, new byte[BUFFER_BYTES], 0, 0, 0, false);
+  }
+
+  private Utf8JsonParser(
+      IOContext context,
+      int features,
+      ByteQuadsCanonicalizer names,
+      byte[] text,
+      int from,
+      int to) {
+    super(context, features, null, null, names, text, from, to, 0, false);
   }
 
   /**
@@ -81,15 +99,36 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
     return true;
   }
 
+  /** As {@link #copyString}, for the base64 of a binary value. */
+  boolean copyBase64(Bytes out) {
+    int to = _tokenIncomplete ? endOfRun(_inputPtr) : -1;
+    if (to < 0 || _inputBuffer[to] != '"') {
+      return false;
+    }
+    ByteBuffer bytes;
+    try {
+      bytes = Base64.getDecoder().decode(ByteBuffer.wrap(_inputBuffer, _inputPtr, to - _inputPtr));
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+    out.putVarint(bytes.remaining());
+    out.put(bytes.array(), 0, bytes.remaining());
+    _inputPtr = to + 1;
+    _tokenIncomplete = false;
+    return true;
+  }
+
   /** Where the next quote, backslash or control character is, or -1 near the buffer's end. */
   private int endOfRun(int from) {
     byte[] buffer = _inputBuffer;
-    for (int at = from; at <= _inputEnd - Long.BYTES; at += Long.BYTES) {
+    int last = Math.min(_inputEnd - 1, buffer.length - Long.BYTES);
+    for (int at = from; at <= last; at += Long.BYTES) {
       long word = (long) LONG.get(buffer, at);
       long found =
           below(word, ' ') | below(word ^ '"' * EACH_BYTE, 1) | below(word ^ '\\' * EACH_BYTE, 1);
       if (found != 0) {
-        return at + (Long.numberOfTrailingZeros(found) >>> 3);
+        int end = at + (Long.numberOfTrailingZeros(found) >>> 3);
+        return end < _inputEnd ? end : -1;
       }
     }
     return -1;
