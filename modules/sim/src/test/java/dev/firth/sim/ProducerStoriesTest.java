@@ -16,22 +16,22 @@ class ProducerStoriesTest {
   @Stories
   void aReplacedOwnerCallsNoBatchOutOfSequence(long seed) {
     Story story = new Story(seed, 1);
-    deliver(story, story.rig.running().getFirst(), batch(story, 0));
+    Share first = batch(story, 0);
+    deliver(story, story.rig.running().getFirst(), first);
     Host replaced = story.owner(0);
     Host other = story.rig.running().stream().filter(h -> h != replaced).findAny().orElseThrow();
     for (Host peer : story.rig.running()) {
       story.faults.cut(peer.name(), replaced.name(), Story.FOREVER);
     }
-    replaced.pause();
-    deliver(story, other, batch(story, 1));
+    // The takeover then ends before the owner's next heartbeat, so it still takes itself to be
+    // well.
+    story.rig.store().setLatency(0, 1);
+    OneTry.send(other, first, _ -> {});
+    story.until(() -> story.owner(0) != replaced);
+    deliver(story, story.owner(0), batch(story, 1));
 
     Share next = batch(story, 2);
-    Answer answer =
-        story.await(
-            then -> {
-              OneTry.send(replaced, next, then);
-              replaced.resume();
-            });
+    Answer answer = story.await(then -> OneTry.send(replaced, next, then));
 
     assertThat(answer instanceof Answer.Refusal refusal ? refusal.code() : null)
         .isNotEqualTo(ErrorCode.OUT_OF_SEQUENCE);
