@@ -5,12 +5,7 @@ import dev.firth.cluster.ingest.BundlePart;
 import dev.firth.cluster.ingest.Promise;
 import dev.firth.cluster.ingest.Proposal;
 import dev.firth.rows.BucketRows;
-import dev.firth.runtime.Json;
 import dev.firth.wire.TableRef;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -86,33 +81,5 @@ final class Messages {
   }
 
   /** An envelope with the rows of its part's pieces. */
-  record Parcel(Envelope envelope, List<BucketRows> rows) {
-    /** The envelope and a list of the pieces, and then their rows, which are not copied. */
-    ByteBuf encode() {
-      byte[] json = Json.write(envelope);
-      ByteBuffer head = ByteBuffer.allocate(json.length + (2 + 3 * rows.size()) * Integer.BYTES);
-      head.putInt(json.length).put(json).putInt(rows.size());
-      ByteBuffer[] all = new ByteBuffer[1 + rows.size()];
-      for (int i = 0; i < rows.size(); i++) {
-        BucketRows piece = rows.get(i);
-        head.putInt(piece.bucket()).putInt(piece.rowCount()).putInt(piece.bytes().remaining());
-        all[1 + i] = piece.bytes();
-      }
-      all[0] = head.flip();
-      return Unpooled.wrappedBuffer(all);
-    }
-
-    static Parcel decode(byte[] bytes) {
-      ByteBuffer in = ByteBuffer.wrap(bytes);
-      byte[] json = new byte[in.getInt()];
-      int count = in.get(json).getInt();
-      List<BucketRows> rows = new ArrayList<>(count);
-      int at = in.position() + 3 * count * Integer.BYTES;
-      while (rows.size() < count) {
-        rows.add(new BucketRows(in.getInt(), in.getInt(), in.slice(at, in.getInt())));
-        at += rows.getLast().bytes().remaining();
-      }
-      return new Parcel(Json.read(json, Envelope.class), rows);
-    }
-  }
+  record Parcel(Envelope envelope, List<BucketRows> rows) {}
 }
