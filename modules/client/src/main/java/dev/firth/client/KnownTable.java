@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class KnownTable {
   private static final long REFRESH_MS = 60_000;
 
-  private final Nodes nodes;
   private final int firstBuckets;
   private volatile List<Route> routes = List.of();
   private final AtomicBoolean refreshing = new AtomicBoolean();
@@ -33,7 +32,6 @@ final class KnownTable {
   private record Earlier(long askedAtNanos, List<TableLayout> layouts) {}
 
   KnownTable(TableName name, Nodes nodes, Api api) {
-    this.nodes = nodes;
     layout = describe(name, api);
     firstBuckets = layout.buckets();
     grow(firstBuckets);

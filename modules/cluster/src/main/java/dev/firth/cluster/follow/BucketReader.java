@@ -22,6 +22,9 @@ public interface BucketReader {
 
   long MAX_WAIT_MS = 30_000;
 
+  /** A wait of 0 still awaits a row that is being made durable. This one does not. */
+  long NO_WAIT = -1;
+
   /** The most calls that a node has under way. Those that wait hold no rows. */
   int MAX_CALLS = 10_000;
 

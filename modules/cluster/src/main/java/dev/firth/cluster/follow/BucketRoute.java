@@ -61,7 +61,7 @@ final class BucketRoute {
   CompletableFuture<Availability> await(long offset, long waitMs) {
     Supplier<CompletableFuture<Availability>> call =
         () ->
-            ask(to -> to.await(table.ref(), bucket, offset, Math.clamp(waitMs, 0, Owner.WAIT_MS)))
+            ask(to -> to.await(table.ref(), bucket, offset, Math.min(waitMs, Owner.WAIT_MS)))
                 .thenApply(this::learn);
     return waitMs > 2 * Owner.WAIT_MS ? Directory.shared(longWaits, offset, call) : call.get();
   }

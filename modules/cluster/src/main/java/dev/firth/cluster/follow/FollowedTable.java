@@ -56,6 +56,11 @@ final class FollowedTable {
     return answered;
   }
 
+  /** Whether a row that this node has logged lies beyond all that is durable and decided. */
+  boolean isPending(OwnedBucket held, int bucket, long offset) {
+    return offset >= Math.max(held.firstOffset(), parts.follow(bucket).end()) && parts.areIndexed();
+  }
+
   /** See {@link FollowedBucket#rowsFrom}. */
   List<LoggedRows> rowsFrom(int bucket, long offset, int maxBytes) {
     return parts.follow(bucket).rowsFrom(offset, maxBytes);

@@ -83,7 +83,7 @@ public final class LogReader implements BucketReader {
         bucket,
         allowedMs,
         (route, abandoned) -> {
-          Read read = new Read(route, offset, bytes, untilMs, abandoned);
+          Read read = new Read(route, offset, bytes, untilMs, waitMs != NO_WAIT, abandoned);
           return route.isInFiles(offset) ? fromFiles(read) : fromOwner(read);
         });
   }
@@ -110,7 +110,12 @@ public final class LogReader implements BucketReader {
   }
 
   private record Read(
-      BucketRoute route, long offset, int maxBytes, long untilMs, BooleanSupplier abandoned) {
+      BucketRoute route,
+      long offset,
+      int maxBytes,
+      long untilMs,
+      boolean waits,
+      BooleanSupplier abandoned) {
     TableRef table() {
       return route.table.ref();
     }
@@ -129,7 +134,7 @@ public final class LogReader implements BucketReader {
 
   private CompletableFuture<Optional<BucketPage>> fromOwner(Read read) {
     return read.route
-        .await(read.offset, read.untilMs - loop.nowMs())
+        .await(read.offset, read.waits ? Math.max(0, read.untilMs - loop.nowMs()) : NO_WAIT)
         .thenCompose(
             said ->
                 switch (said.place()) {

@@ -73,9 +73,12 @@ final class OwnedLogs implements Owner {
       TableRef table, int bucket, long offset, long waitMs) {
     OwnedBucket held = held(table, bucket);
     if (offset < held.nextOffset()) {
+      if (waitMs == BucketReader.NO_WAIT && follow(held.table()).isPending(held, bucket, offset)) {
+        return follow(held.table()).await(bucket, offset, 0, Place.NOT_WRITTEN);
+      }
       return follow(held.table()).await(bucket, offset, WAIT_MS, Place.DELAYED);
     } else if (offset == held.nextOffset() && held.accepting()) {
-      return follow(held.table()).await(bucket, offset, waitMs, Place.NOT_WRITTEN);
+      return follow(held.table()).await(bucket, offset, Math.max(0, waitMs), Place.NOT_WRITTEN);
     }
     return latest(table, bucket)
         .thenCompose(

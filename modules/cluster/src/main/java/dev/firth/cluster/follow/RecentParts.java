@@ -142,6 +142,11 @@ final class RecentParts {
     }
   }
 
+  /** Whether the offsets of all parts are known. */
+  boolean areIndexed() {
+    return unindexed.isEmpty();
+  }
+
   /** Finds out which offsets lie in the parts of this node's log that were not copied. */
   void readIndexes() {
     List<FollowedPart> wave =

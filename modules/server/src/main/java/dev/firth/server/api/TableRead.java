@@ -8,6 +8,7 @@ import dev.firth.tables.BucketPage;
 import dev.firth.tables.StreamTable;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ final class TableRead {
   private final List<Integer> buckets;
   private final int maxBytes;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
-  private final List<CompletableFuture<?>> reads = new ArrayList<>();
+  private final Map<Integer, CompletableFuture<?>> reads = new HashMap<>();
   private final SequencedMap<Integer, BucketPage> pages = new LinkedHashMap<>();
   private StreamTable table;
   private long bytes;
@@ -72,7 +73,7 @@ final class TableRead {
     var _ =
         result.whenComplete(
             (_, _) -> {
-              List.copyOf(reads).forEach(read -> read.cancel(false));
+              List.copyOf(reads.values()).forEach(read -> read.cancel(false));
               memory.release();
             });
     sweep(0, waitMs);
@@ -82,7 +83,11 @@ final class TableRead {
   private void sweep(int from, long waitMs) {
     int to = Math.min(buckets.size(), from + BUCKETS_AT_ONCE);
     if (from < to && !isFull()) {
-      read(buckets.subList(from, to), 0, () -> sweep(to, waitMs));
+      // Rows that are ready must not wait for another bucket's next segment.
+      read(
+          buckets.subList(from, to),
+          waitMs > 0 ? BucketReader.NO_WAIT : 0,
+          () -> sweep(to, waitMs));
     } else if (pages.isEmpty() && waitMs > 0) {
       read(buckets, waitMs, this::finish);
     } else {
@@ -92,7 +97,6 @@ final class TableRead {
 
   private void read(List<Integer> some, long waitMs, Runnable afterAll) {
     int share = maxBytes / Math.min(buckets.size(), BUCKETS_AT_ONCE);
-    reads.clear();
     unanswered = some.size();
     for (int bucket : some) {
       if (result.isDone()) {
@@ -100,9 +104,9 @@ final class TableRead {
       }
       long offset = offsets.getOrDefault(bucket, 0L);
       CompletableFuture<BucketPage> read = reader.read(table.ref(), bucket, offset, share, waitMs);
-      reads.add(read);
+      reads.put(bucket, read);
       Futures.on(
-          read.thenApply(page -> reads.remove(read) && take(bucket, offset, page)),
+          read.thenApply(page -> take(bucket, offset, page)),
           taken -> {
             if (--unanswered == 0) {
               loop.execute(afterAll);
@@ -116,6 +120,7 @@ final class TableRead {
 
   /** A page that finds no room is dropped, and the follower's next call reads it again. */
   private boolean take(int bucket, long offset, BucketPage page) {
+    reads.remove(bucket);
     if (page.table().layout().revision() > table.layout().revision()
         || page.table().layout().buckets() > table.layout().buckets()) {
       table = page.table();
