@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The part of buckets' logs that is in tables' files. Any node can read it. Used on the loop.
  *
- * <p>Each call goes by a head that is read after it, and fails with {@link ErrorCode#STALE_TABLE}
- * if the table has been dropped. But a read of rows that a head of the last 2 s has may go by that
+ * <p>A read may go by a head that is 2 s old. A call fails with {@link ErrorCode#STALE_TABLE} if
+ * the table has been dropped. But a read of rows that a head of the last 2 s has may go by that
  * one.
  */
 public interface CommittedRows {

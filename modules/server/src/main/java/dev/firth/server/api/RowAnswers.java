@@ -1,6 +1,7 @@
 package dev.firth.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.cluster.follow.BucketReader;
 import dev.firth.rows.LoggedRows;
 import dev.firth.rows.RowPrinter;
 import dev.firth.rows.RowRuns;
@@ -19,6 +20,7 @@ import dev.firth.wire.FirthException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -36,12 +38,13 @@ final class RowAnswers {
 
   private final Loop loop;
   private final BodyBudget budget;
-  private final Gate printing;
+  private final Gate waiting;
+  private final Gate printing = new Gate(2L * BucketReader.MAX_BYTES);
 
   RowAnswers(Loop loop, BodyBudget budget) {
     this.loop = loop;
     this.budget = budget;
-    this.printing = new Gate(budget.limit() / 2);
+    this.waiting = new Gate(budget.limit() / 2);
   }
 
   CompletableFuture<ApiResponse> print(ApiRequest request, BucketPage page, Executor io) {
@@ -86,13 +89,31 @@ final class RowAnswers {
       Function<RowPrinter.Printed, Map<String, String>> offsetHeaders) {
     boolean arrow = request.headers().getOrDefault("accept", "").contains(ARROW);
     long bytes = RowRuns.bytes(rows);
-    if (bytes > 0 && !(budget.hasRoomToWait() && printing.admits(bytes))) {
+    Callable<ApiResponse> answer =
+        () -> {
+          requireRoom(bytes == 0 || budget.hasRoomToWait());
+          return answer(table, rows, arrow, offsetHeaders);
+        };
+    if (bytes < SMALL_BYTES) {
+      return Futures.callOn(io, answer);
+    }
+    requireRoom(waiting.admits(bytes));
+    // An answer counts against the budget only once its connection's thread has it.
+    return waiting.count(
+        bytes,
+        printing.run(
+            bytes,
+            () ->
+                loop.serve(answer)
+                    .whenCompleteAsync((_, _) -> {}, io)
+                    .whenCompleteAsync((_, _) -> {}, loop)));
+  }
+
+  private static void requireRoom(boolean hasRoom) {
+    if (!hasRoom) {
       throw new FirthException(
           ErrorCode.OVERLOADED, "The node has no memory left for followers' rows; try again");
     }
-    return bytes < SMALL_BYTES
-        ? Futures.callOn(io, () -> answer(table, rows, arrow, offsetHeaders))
-        : printing.count(bytes, loop.serve(() -> answer(table, rows, arrow, offsetHeaders)));
   }
 
   private static ApiResponse answer(
