@@ -57,6 +57,7 @@ final class FollowedPart {
   long length;
 
   Rows rows = Rows.NONE;
+  long cachedMs;
 
   /** Whether it is being copied or read. */
   boolean busy;

@@ -218,7 +218,7 @@ final class RecentParts {
         contents -> {
           if (parts.contains(part)) {
             index(part, contents.ranges());
-            cache.put(part, contents.rows());
+            cache.put(part, contents.rows(), context.loop().nowMs());
             contents.ranges().forEach(range -> changed.accept(bucket(range.bucket())));
           }
         });

@@ -6,6 +6,14 @@ import java.util.SequencedSet;
 
 /** Bounds the rows that an owner has in memory for followers, over all its tables. */
 final class RowCache {
+  /**
+   * Beyond this size, rows stay only for {@link #BRIEFLY_MS}, as each garbage collection copies
+   * them.
+   */
+  private static final long SMALL_BYTES = 8 << 20;
+
+  private static final long BRIEFLY_MS = 1_000;
+
   /** For rows that are being copied from the log's buffers. */
   final Gate copying;
 
@@ -23,12 +31,17 @@ final class RowCache {
   }
 
   /** The newest part stays however large it is, or nobody could read it. */
-  void put(FollowedPart part, FollowedPart.Rows rows) {
+  void put(FollowedPart part, FollowedPart.Rows rows, long nowMs) {
     evict(part);
-    while (bytes + rows.bytes() > limit && !oldestFirst.isEmpty()) {
+    while (!oldestFirst.isEmpty()
+        && bytes + rows.bytes()
+            > (nowMs - oldestFirst.getFirst().cachedMs < BRIEFLY_MS
+                ? limit
+                : Math.min(limit, SMALL_BYTES))) {
       evict(oldestFirst.getFirst());
     }
     part.rows = rows;
+    part.cachedMs = nowMs;
     bytes += rows.bytes();
     oldestFirst.add(part);
   }
