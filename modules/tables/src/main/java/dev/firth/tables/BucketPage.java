@@ -12,9 +12,7 @@ import java.util.List;
  * {@code next}. Safe for any thread that leaves the buffers' positions alone.
  *
  * @param table as a head described it that has every schema of these rows
- * @param rows in order of offset. Each run has consecutive offsets and lies on the heap. Rows that
- *     were erased or deleted leave gaps between runs, so there may be none though {@code next}
- *     rose.
+ * @param rows in order of offset. They have no gaps, and lie on the heap.
  * @param next the offset to read from next
  * @param end an offset, at least {@code next}, below which all rows are durable and decided. The
  *     bucket may have gone further.

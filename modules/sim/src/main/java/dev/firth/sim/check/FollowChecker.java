@@ -102,9 +102,12 @@ public final class FollowChecker {
   }
 
   private void requireReached(History history, long offset, String rule) {
+    // The ledger gives no offsets to writes that race with a drop.
+    if (ledger.dropped(history.table)) {
+      return;
+    }
     ledger.bundles.relyOn(history, offset);
-    // Writes that race with a drop are acknowledged, and reach no version.
-    if (offset > history.rows.size() && !ledger.dropped(history.table)) {
+    if (offset > history.rows.size()) {
       world.fail(rule, history + " has " + history.rows.size() + " rows, and not " + offset);
     }
   }
