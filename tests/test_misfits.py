@@ -18,9 +18,7 @@ NOON = datetime.datetime(2027, 1, 5, 12, tzinfo=datetime.UTC)
 PART = uuid.UUID(int=17)
 
 
-def test_every_value_is_judged_and_stored_as_by_a_strict_table(
-    cluster: DevCluster, table: str
-) -> None:
+def every_type_and_value() -> tuple[pa.Schema, list[Any]]:
     types = [pa.bool_(), pa.int32(), pa.int64(), pa.float32(), pa.float64(), pa.decimal128(30, 2)]
     types += [pa.date32(), pa.time64("us"), pa.timestamp("us"), pa.timestamp("us", "UTC")]
     types += [pa.string(), pa.uuid(), pa.binary(), pa.binary(4), pa.list_(pa.string())]
@@ -34,6 +32,13 @@ def test_every_value_is_judged_and_stored_as_by_a_strict_table(
     keys += [NOON, NOON.astimezone(odd_zone), NOON.replace(tzinfo=None), NOON.date(), NOON.time()]
     values = [*keys, [], [("a", 1)], [["a", 1]], *({key: 1} for key in keys)]
     schema = pa.schema({"robot": pa.string()} | {f"c{n}": kind for n, kind in enumerate(types)})
+    return schema, values
+
+
+def test_every_value_is_judged_and_stored_as_by_a_strict_table(
+    cluster: DevCluster, table: str
+) -> None:
+    schema, values = every_type_and_value()
     rows = [{"robot": "r", name: value} for name in schema.names[1:] for value in values]
     converter = DictConverter(schema)
 

@@ -11,6 +11,8 @@ import pyarrow as pa
 
 from firth._errors import invalid
 
+_PERIOD = "pandas.period"
+
 
 class ArrowStream(Protocol):
     """An Arrow table or batch, or a pandas or Polars frame."""
@@ -28,10 +30,17 @@ def as_arrow(rows: Any, target: pa.Schema) -> pa.Table | None:
     elif (table := _from_arrow(rows)) is None:
         return None
     _require_no_range_index(table)
-    for path, kind in _types(table.schema):
-        if getattr(kind, "extension_name", None) == "pandas.period":
-            raise invalid(f"Column '{path}' holds periods. Make them times, as to_timestamp() does")
+    _require_no_periods(table.schema)
     return table
+
+
+def _require_no_periods(schema: pa.Schema) -> None:
+    # Walking the fields costs several times as much as this search.
+    if _PERIOD.encode() not in schema.serialize().to_pybytes():
+        return
+    for path, kind in _types(schema):
+        if getattr(kind, "extension_name", None) == _PERIOD:
+            raise invalid(f"Column '{path}' holds periods. Make them times, as to_timestamp() does")
 
 
 def _types(fields: Iterable[pa.Field], prefix: str = "") -> Iterator[tuple[str, pa.DataType]]:

@@ -16,6 +16,7 @@ _DESCRIPTOR, _HEADER, _METADATA, _BODY = 1, 2, 3, 1000
 _PATH = 3
 # No protobuf message begins with this byte.
 _ZSTD = b"\2"
+_NO_COLUMNS = pa.schema([])
 
 
 class Form(NamedTuple):
@@ -28,6 +29,48 @@ class Form(NamedTuple):
     final: bool
     # Whether the batch is only to be compared with the rows that the table has under its ID.
     compare_only: bool = False
+
+
+class Batch(NamedTuple):
+    """A write's rows as they are sent. It shares no memory with the caller."""
+
+    schema: pa.Schema
+    # The header and body of each dictionary, and then those of the rows.
+    messages: list[tuple[bytes, memoryview]]
+    # The bytes of the rows alone, and of all that it holds.
+    size: int
+    memory: int
+
+    @classmethod
+    def of_typed_json(cls, lines: bytes) -> "Batch":
+        return cls(_NO_COLUMNS, [(b"", memoryview(lines))], len(lines), len(lines))
+
+    @property
+    def is_typed_json(self) -> bool:
+        return self.schema is _NO_COLUMNS
+
+
+class BatchCopier:
+    """Serializes one table's batches, which mostly have the same schema. Safe for any thread."""
+
+    def __init__(self) -> None:
+        self._without_dictionaries = _NO_COLUMNS
+
+    def copy(self, rows: pa.RecordBatch) -> Batch:
+        schema = rows.schema
+        if schema.equals(self._without_dictionaries):
+            # One message: a marker, the length of its header, the header and the body.
+            view = memoryview(rows.serialize()).cast("B")
+            end = 8 + int.from_bytes(view[4:8], "little")
+            return Batch(schema, [(bytes(view[8:end]), view[end:])], len(view) - 8, len(view))
+        stream = serialized(rows)
+        messages = [
+            (message.metadata.to_pybytes(), memoryview(message.body or b"").cast("B"))
+            for message in list(pa.ipc.MessageReader.open_stream(stream))[1:]
+        ]
+        if len(messages) == 1:
+            self._without_dictionaries = schema
+        return Batch(schema, messages, sum(map(len, messages[-1])), stream.size)
 
 
 def opening(table: str, uuid: str, form: Form) -> bytes:
@@ -57,19 +100,14 @@ def ask(fields: Mapping[str, int]) -> bytes:
     return _frame(_field(_METADATA, json.dumps(fields).encode()))
 
 
-def write(
-    write_id: str, rows: pa.RecordBatch | bytes, compress: bool = False
-) -> Iterator[bytes | memoryview]:
+def write(write_id: str, rows: Batch, compress: bool = False) -> Iterator[bytes | memoryview]:
     """A write's frames, in pieces: its dictionaries, if it has any, and then its rows."""
-    named = _field(_METADATA, write_id.encode())
-    if isinstance(rows, bytes):
-        yield from _pieces(named, memoryview(rows), compress)
-        return
-    for message in list(pa.ipc.MessageReader.open_stream(serialized(rows)))[1:]:
-        head = _field(_HEADER, message.metadata.to_pybytes())
-        if message.type == "record batch":
-            head += named
-        yield from _pieces(head, memoryview(message.body or b"").cast("B"), compress)
+    for header, body in rows.messages[:-1]:
+        yield from _pieces(_field(_HEADER, header), body, compress)
+    header, body = rows.messages[-1]
+    yield from _pieces(
+        _field(_HEADER, header) + _field(_METADATA, write_id.encode()), body, compress
+    )
 
 
 def _pieces(head: bytes, body: memoryview, compress: bool) -> tuple[bytes, memoryview]:

@@ -308,13 +308,13 @@ class Pipeline:
             if not self._sent:
                 self._heard_at = time.monotonic()
             write = self._waiting[0]
-            if write.size <= self._granted:
-                self._granted -= write.size
+            if write.batch.size <= self._granted:
+                self._granted -= write.batch.size
             elif self._must_ask or self._waited_s((self._sent or self._waiting)[0]) > OVERDUE_S:
                 self._ask(self._stream)
                 return
             self._sent.append(self._waiting.popleft())
-            self._stream.send(write.id, write.lines or write.batch, write.form)
+            self._stream.send(write.id, write.batch, write.form)
         self._granted = 0
 
     def _compare_as_json(self, write: Write) -> Any:
@@ -352,8 +352,8 @@ class Pipeline:
             {
                 "bucket": usual[0][0] if usual else random.getrandbits(16),
                 "writes": len(self._waiting),
-                "bytes": sum(write.size for write in self._waiting),
-                "first_bytes": self._waiting[0].size,
+                "bytes": sum(write.batch.size for write in self._waiting),
+                "first_bytes": self._waiting[0].batch.size,
                 "waited_ms": int(1000 * self._waited_s(self._waiting[0])),
             }
         )

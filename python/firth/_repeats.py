@@ -41,7 +41,7 @@ class Repeats:
             if write.revision == revision and not write.compared
         }
         while forms:
-            tries: deque[tuple[Write, pa.RecordBatch]] = deque()
+            tries: deque[tuple[Write, _messages.Batch]] = deque()
             for write in list(forms):
                 if write.duplicate or (batch := next(forms[write], None)) is None:
                     write.compared = True
@@ -57,7 +57,7 @@ class Repeats:
             self._stream.close()
         self._stream = None
 
-    def _other_roundings(self, write: Write, code: str) -> Iterator[pa.RecordBatch]:
+    def _other_roundings(self, write: Write, code: str) -> Iterator[_messages.Batch]:
         """The same dicts as JSON rounds them and, after a `conflict`, in the earlier schemas."""
         if not (write.dicts and _has_float32(pa.struct(write.batch.schema))):
             return
@@ -66,20 +66,19 @@ class Repeats:
             if write.revision not in self._earlier:
                 self._earlier = {write.revision: self._table.earlier()}
             converters += self._earlier[write.revision]
-        tried = [_messages.serialized(write.batch)]
+        tried = [(write.batch.schema, write.batch.messages)]
         for converter in converters:
             for spell in (list, rounded_as_json):
                 try:
                     table = converter.convert(spell(write.dicts.rows()))
                 except FirthError:
                     continue
-                batch = table.combine_chunks().to_batches()[0]
-                # Batches that hold a NaN are never equal, but their bytes are.
-                if (encoded := _messages.serialized(batch)) not in tried:
-                    tried.append(encoded)
+                batch = self._table.batches.copy(table.combine_chunks().to_batches()[0])
+                if (form := (batch.schema, batch.messages)) not in tried:
+                    tried.append(form)
                     yield batch
 
-    def _send(self, tries: deque[tuple[Write, pa.RecordBatch]], url: str | None) -> None:
+    def _send(self, tries: deque[tuple[Write, _messages.Batch]], url: str | None) -> None:
         while not self._answers.empty():
             # The node may have ended a stream that had nothing to do.
             if isinstance(self._answers.get(), FirthError):
@@ -94,7 +93,7 @@ class Repeats:
         return Stream(self._table, url, form, lambda _, answer: answers.put(answer))
 
     def _take_answers(
-        self, tries: deque[tuple[Write, pa.RecordBatch]], is_wanted: Callable[[], bool]
+        self, tries: deque[tuple[Write, _messages.Batch]], is_wanted: Callable[[], bool]
     ) -> None:
         """Takes out each try that is answered, until none is left or the node ends the stream."""
         while tries and self._stream:

@@ -8,11 +8,13 @@ import numbers
 import pickle
 import uuid
 from collections.abc import Callable, Iterable, Mapping
+from itertools import chain
 from typing import Any, TypeAlias
 
 import pyarrow as pa
 
-from firth._errors import invalid
+from firth._errors import FirthError, invalid
+from firth._exact import are_standard, column_of, fit_as_they_are, names_held_exactly
 from firth._frames import ArrowStream
 from firth._json import is_pairs
 from firth._schemas import former_names
@@ -28,9 +30,16 @@ class _MisfitError(Exception):
         self.path = path
 
 
+class _StandardRows(list[Any]):
+    """Rows that have only the standard library's own types. They may be the caller's objects."""
+
+
 def listed(rows: Any) -> list[Any]:
-    """A copy that can be read again. An iterator is read once, and may yield one dict often."""
-    return [_copy(row) for row in ([rows] if isinstance(rows, Mapping) else rows)]
+    """Rows that can be read again. An iterator is read once, and may yield one dict often."""
+    rows = [rows] if isinstance(rows, Mapping) else rows
+    if type(rows) is list and are_standard(rows):
+        return _StandardRows(rows)
+    return [_copy(row) for row in rows]
 
 
 def rounded_as_json(rows: list[Any]) -> list[Any]:
@@ -65,20 +74,26 @@ class _Accepted(dict[Any, Any]):
 class KeptDicts:
     """A write's dicts, for converting again if the table changes before it is answered."""
 
-    def __init__(self, rows: list[Any]) -> None:
-        self._rows: bytes | list[Any]
+    def __init__(self, rows: list[Any], converted: pa.Table | None = None) -> None:
+        self._rows: pa.Table | bytes | list[Any]
+        if converted is not None and (names := names_held_exactly(rows, converted.schema)):
+            self._rows = columns = converted.select(names)
+            self.size: int = columns.get_total_buffer_size()
+            return
         try:
             # As objects they would take ten times the memory.
             self._rows = pickle.dumps(rows)
             self.size = len(self._rows)
-            pickle.loads(self._rows)
+            if not isinstance(rows, _StandardRows):
+                pickle.loads(self._rows)
         except Exception:
             # A value's own class may fail either way, with any error.
-            self._rows = rows
+            self._rows = [_copy(row) for row in rows]
             self.size = 0
 
     def rows(self) -> list[Any]:
-        rows = pickle.loads(self._rows) if isinstance(self._rows, bytes) else self._rows
+        kept = pickle.loads(self._rows) if isinstance(self._rows, bytes) else self._rows
+        rows = kept if isinstance(kept, list) else kept.to_pylist()
         return [_copy(row, _Accepted) for row in rows]
 
 
@@ -93,8 +108,23 @@ class DictConverter:
         self.revision = revision
         self.checksum = checksum
         self._clean = _struct(list(schema))
+        self._columns = [_Column(field) for field in schema]
+        self._names = frozenset(schema.names)
 
     def convert(self, rows: list[Any]) -> pa.Table:
+        columns = self._by_column(rows) or self._by_row(rows)
+        return pa.Table.from_arrays(columns, schema=self.schema)
+
+    def _by_column(self, rows: list[Any]) -> list[pa.Array] | None:
+        """The fast way. It leaves other mappings, former names and the wording of refusals."""
+        if set(map(type, rows)) != {dict} or not self._names.issuperset(chain.from_iterable(rows)):
+            return None
+        try:
+            return [column.to_arrow(column.take_from(rows)) for column in self._columns]
+        except (_MisfitError, FirthError):
+            return None
+
+    def _by_row(self, rows: list[Any]) -> list[pa.Array]:
         cleaned = []
         for number, row in enumerate(rows, 1):
             try:
@@ -102,22 +132,33 @@ class DictConverter:
             except _MisfitError as misfit:
                 column = f", column '{misfit.path}'" if misfit.path else ""
                 raise invalid(f"Row {number}{column}: {misfit.problem}") from None
-        columns = [_column(field, [row[field.name] for row in cleaned]) for field in self.schema]
-        return pa.Table.from_arrays(columns, schema=self.schema)
+        return [column.to_arrow(column_of(cleaned, column.name)) for column in self._columns]
 
 
-def _column(field: pa.Field, values: list[Any]) -> pa.Array:
-    failures = (pa.ArrowException, OverflowError, UnicodeError)
-    plain = _without_uuids(field).type
-    try:
-        return pa.array(values, plain).cast(field.type)
-    except failures:
-        for number, value in enumerate(values, 1):
-            try:
-                pa.array([value], plain)
-            except failures as error:
-                raise invalid(f"Row {number}, column '{field.name}': {error}") from error
-        raise
+class _Column:
+    def __init__(self, field: pa.Field) -> None:
+        self.name = field.name
+        self._type = field.type
+        self._built_as = _without_uuids(field).type
+        self._fit = fit_as_they_are(field)
+        self._clean = _field(field, field.name)
+
+    def take_from(self, rows: list[dict[Any, Any]]) -> list[Any]:
+        values = column_of(rows, self.name)
+        return values if self._fit(values) else list(map(self._clean, values))
+
+    def to_arrow(self, values: list[Any]) -> pa.Array:
+        failures = (pa.ArrowException, OverflowError, UnicodeError)
+        try:
+            built = pa.array(values, self._built_as)
+            return built if self._built_as == self._type else built.cast(self._type)
+        except failures:
+            for number, value in enumerate(values, 1):
+                try:
+                    pa.array([value], self._built_as)
+                except failures as error:
+                    raise invalid(f"Row {number}, column '{self.name}': {error}") from error
+            raise
 
 
 def _without_uuids(field: pa.Field) -> pa.Field:

@@ -7,8 +7,6 @@ from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
-import pyarrow as pa
-
 from firth import _messages
 from firth._errors import FirthError, unavailable
 from firth._nodes import NETWORK_ERRORS
@@ -16,6 +14,7 @@ from firth._table import Table
 
 _PROTOCOL = "firth-arrow/1"
 _READ_BYTES = 64 << 10
+_GATHERED_BYTES = 64 << 10
 _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
@@ -43,13 +42,13 @@ class Stream:
         self._queued: deque[Iterable[bytes | memoryview]] = deque()
         self._pieces = deque([memoryview(_messages.opening(table.name, table.uuid, form))])
         self._closed = False
+        self._is_rung = False
         self._bell, self._ringer = socket.socketpair()
         self._ringer.setblocking(False)
         self._thread = threading.Thread(target=self._run, name="firth-stream", daemon=True)
         self._thread.start()
 
-    def send(self, write_id: str, rows: pa.RecordBatch | bytes, form: _messages.Form) -> None:
-        """Bytes are typed JSON."""
+    def send(self, write_id: str, rows: _messages.Batch, form: _messages.Form) -> None:
         if form != self._form:
             self._form = form
             self._queued.append([_messages.new_schema(self._table.uuid, form)])
@@ -69,9 +68,11 @@ class Stream:
         self._thread.join(timeout_s)
 
     def _ring(self) -> None:
-        # If the bell is full it has been rung already, and if it is gone the thread has ended.
-        with contextlib.suppress(OSError):
-            self._ringer.send(b".")
+        if not self._is_rung:
+            self._is_rung = True
+            # If the bell is gone, the thread has ended.
+            with contextlib.suppress(OSError):
+                self._ringer.send(b".")
 
     def _run(self) -> None:
         try:
@@ -102,6 +103,7 @@ class Stream:
                 selector.modify(connection, selectors.EVENT_READ | blocked)
                 if any(key.fileobj is self._bell for key, _ in selector.select()):
                     self._bell.recv(_READ_BYTES)
+                    self._is_rung = False
 
     def _read(self, connection: socket.socket, received: bytearray) -> None:
         with contextlib.suppress(*_WOULD_BLOCK):
@@ -112,7 +114,7 @@ class Stream:
             raise ConnectionError("it closed the connection")
 
     def _write(self, connection: socket.socket) -> None:
-        """Sends about one batch, so that answers are read in between however fast the link is."""
+        """Sends only a little, so that answers are read in between however fast the link is."""
         with contextlib.suppress(*_WOULD_BLOCK):
             while self._pieces:
                 piece = self._pieces[0]
@@ -120,4 +122,16 @@ class Stream:
                 if not self._pieces[0]:
                     self._pieces.popleft()
         if not self._pieces and self._queued:
-            self._pieces.extend(map(memoryview, self._queued.popleft()))
+            self._take_queued()
+
+    def _take_queued(self) -> None:
+        """Joins small writes, since a system call costs more than copying them."""
+        pieces: list[bytes | memoryview] = []
+        size = 0
+        while self._queued and size < _GATHERED_BYTES:
+            for piece in self._queued.popleft():
+                pieces.append(piece)
+                size += len(piece)
+        if size < 2 * _GATHERED_BYTES:
+            pieces = [b"".join(pieces)]
+        self._pieces.extend(map(memoryview, pieces))

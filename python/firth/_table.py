@@ -6,6 +6,7 @@ import pyarrow as pa
 from firth._cluster import Cluster, segment
 from firth._errors import FirthError
 from firth._json import as_lines
+from firth._messages import BatchCopier
 from firth._rows import DictConverter
 from firth._schemas import to_arrow
 from firth._timeouts import SILENT_S
@@ -19,6 +20,7 @@ class Table:
     def __init__(self, cluster: Cluster, name: str) -> None:
         self.cluster = cluster
         self.name = name
+        self.batches = BatchCopier()
         self.path = f"/api/tables/{segment(name)}"
         description = cluster.call("GET", self.path)
         self.uuid = description["uuid"]

@@ -7,7 +7,7 @@ import pyarrow as pa
 
 from firth._errors import FirthError, unavailable
 from firth._json import as_lines
-from firth._messages import Form, serialized
+from firth._messages import Batch, Form
 from firth._receipt import Receipt
 from firth._rows import DictConverter, KeptDicts
 from firth._table import Table
@@ -15,7 +15,8 @@ from firth._table import Table
 _WRITE_BYTES = 32 << 20
 # Dictionaries, and the names in dicts, come on top of the rows.
 _WITH_EXTRAS_BYTES = 2 * _WRITE_BYTES
-_NO_BATCH = pa.record_batch({})
+# To pickle so few dicts costs less than to find out whether their columns can stand for them.
+_QUICKLY_PICKLED_ROWS = 100
 
 
 def require_small(size: int, limit: int = _WITH_EXTRAS_BYTES) -> None:
@@ -24,20 +25,39 @@ def require_small(size: int, limit: int = _WITH_EXTRAS_BYTES) -> None:
         raise FirthError("too_large", message)
 
 
-def copied_batch(table: pa.Table) -> pa.Buffer:
-    """Arrow data may share its memory with a frame or an array that the caller goes on changing."""
+def as_one_batch(table: pa.Table) -> pa.RecordBatch:
     batches = table.combine_chunks().to_batches()
     require_small(sum(map(pa.ipc.get_record_batch_size, batches)), _WRITE_BYTES)
-    copy = serialized(batches[0])
-    require_small(copy.size)
-    return copy
+    return batches[0]
+
+
+def _as_typed_json(rows: list[Any], converter: DictConverter) -> Batch:
+    """For dicts that do not fit, which the node may add columns for or rescue."""
+    lines = as_lines(rows, converter.schema)
+    require_small(len(lines), _WRITE_BYTES)
+    return Batch.of_typed_json(lines)
+
+
+def _convert(
+    write_id: str, rows: list[Any], table: Table
+) -> tuple[Batch, DictConverter, KeptDicts]:
+    try:
+        converted, converter = table.convert(rows)
+    except FirthError as misfit:
+        if misfit.code != "invalid":
+            raise
+        if not (table.takes_misfits or table.has_rescued(write_id, rows)):
+            raise
+        converter = table.converter
+        return _as_typed_json(rows, converter), converter, KeptDicts(rows)
+    kept = KeptDicts(rows, converted if len(rows) > _QUICKLY_PICKLED_ROWS else None)
+    return table.batches.copy(as_one_batch(converted)), converter, kept
 
 
 @dataclass(slots=True, eq=False)
 class Write:
     id: str
-    batch: pa.RecordBatch
-    size: int
+    batch: Batch
     # The revision of the table for which the dicts were converted, or 0 for Arrow data.
     revision: int
     # That of its schema, or 0. A restored table gives its revisions out again.
@@ -57,8 +77,6 @@ class Write:
     # Whether it has been compared in its other roundings, and the acknowledgement if one matched.
     compared: bool = False
     duplicate: Any = None
-    # Dicts that no batch can carry are sent as typed JSON, for the node to add or rescue.
-    lines: bytes | None = None
 
     @classmethod
     def of(
@@ -71,24 +89,13 @@ class Write:
         """Copies Arrow data, or checks and converts dicts. There must be a row."""
         revision, checksum, dicts = 0, 0, None
         if isinstance(rows, list):
-            converter = table.converter
-            try:
-                converted, converter = table.convert(rows)
-            except FirthError as misfit:
-                if misfit.code != "invalid":
-                    raise
-                if not (table.takes_misfits or table.has_rescued(write_id, rows)):
-                    raise
-                write = cls(write_id, _NO_BATCH, 0, 0, 0, dicts := KeptDicts(rows), end, 0)
-                write._print(rows, converter)
-                write.memory = write.size + dicts.size
-                return write
+            batch, converter, dicts = _convert(write_id, rows, table)
             revision, checksum = converter.revision, converter.checksum
-            rows, dicts = converted, KeptDicts(rows)
-        copy = copied_batch(rows)
-        batch = pa.ipc.open_stream(copy).read_next_batch()
-        size, memory = pa.ipc.get_record_batch_size(batch), copy.size + (dicts.size if dicts else 0)
-        return cls(write_id, batch, size, revision, checksum, dicts, end, memory)
+        else:
+            batch = table.batches.copy(as_one_batch(rows))
+        require_small(batch.memory)
+        memory = batch.memory + (dicts.size if dicts else 0)
+        return cls(write_id, batch, revision, checksum, dicts, end, memory)
 
     @property
     def form(self) -> Form:
@@ -107,33 +114,26 @@ class Write:
         is_current = (self.revision, self.checksum) == (converter.revision, converter.checksum)
         return bool(self.dicts) and not self.misfit and not is_current
 
-    def _print(self, rows: list[Any], converter: DictConverter) -> None:
-        lines = as_lines(rows, converter.schema)
-        require_small(len(lines), _WRITE_BYTES)
-        self.batch, self.lines, self.size = _NO_BATCH, lines, len(lines)
-        self.revision, self.checksum = converter.revision, converter.checksum
-
     def convert_again(self, table: Table) -> None:
         converter = table.converter
         if not self.dicts or not self._may_differ_in(converter):
             return
         try:
-            self._convert(self.dicts.rows(), converter, table.takes_misfits)
-            self.compared = False
+            self.batch = self._converted(self.dicts.rows(), converter, table)
         except FirthError as misfit:
             self.misfit = misfit
+            return
+        self.revision, self.checksum = converter.revision, converter.checksum
+        self.compared = False
 
-    def _convert(self, rows: list[Any], converter: DictConverter, takes_misfits: bool) -> None:
+    def _converted(self, rows: list[Any], converter: DictConverter, table: Table) -> Batch:
         try:
-            self.batch = converter.convert(rows).combine_chunks().to_batches()[0]
+            return table.batches.copy(as_one_batch(converter.convert(rows)))
         except FirthError:
             # A table that has become strict may have rescued an earlier try.
-            if not (takes_misfits or self.lines):
+            if not (table.takes_misfits or self.batch.is_typed_json):
                 raise
-            self._print(rows, converter)
-            return
-        self.lines, self.size = None, pa.ipc.get_record_batch_size(self.batch)
-        self.revision, self.checksum = converter.revision, converter.checksum
+        return _as_typed_json(rows, converter)
 
     def fail(self, error: FirthError) -> None:
         """A refusal says nothing of an earlier try, and one of the token nothing of the write."""

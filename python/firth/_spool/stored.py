@@ -9,8 +9,9 @@ from typing import Any
 
 import pyarrow as pa
 
+from firth._messages import serialized
 from firth._values import plain
-from firth._write import copied_batch
+from firth._write import as_one_batch
 
 _DICTS, _ARROW = b"d", b"a"
 _PICKLE_PROTOCOL = 5
@@ -27,7 +28,7 @@ def encode(write_id: str, rows: pa.Table | list[Any]) -> bytes:
     head = write_id.encode() + b"\0"
     if isinstance(rows, list):
         return head + _DICTS + pickle.dumps(plain(rows), _PICKLE_PROTOCOL)
-    return b"".join((head, _ARROW, copied_batch(rows)))
+    return b"".join((head, _ARROW, serialized(as_one_batch(rows))))
 
 
 def decode(data: bytes) -> tuple[str, pa.Table | list[Any]]:
