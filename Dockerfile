@@ -10,6 +10,6 @@ COPY --from=build /firth /opt/firth
 RUN /opt/firth/bin/class-archive || echo "This JRE cannot make a class archive, so firth will start more slowly."
 ENV PATH=/opt/firth/bin:$PATH
 USER 10001
-EXPOSE 8471 8472
+EXPOSE 8471 8472 8473
 ENTRYPOINT ["firth"]
 CMD ["serve"]

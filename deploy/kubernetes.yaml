@@ -19,6 +19,7 @@ spec:
   ports:
     - { name: https, port: 8471 }
     - { name: flight, port: 8472 }
+    - { name: kafka, port: 8473 }
 ---
 # The way in from outside. Clients there cannot reach a bucket's owner, so nodes forward their writes.
 # It must pass TCP through, since clients upgrade their connections to Firth's own protocols.
@@ -82,6 +83,9 @@ spec:
             - { name: FIRTH_REGION, value: eu-west-1 }
             - { name: FIRTH_HOST, value: 0.0.0.0 }
             - { name: FIRTH_ADVERTISE, value: $(FIRTH_NAME).firth-nodes.lake.svc }
+            # For Kafka clients outside, add this port to firth-external, and set
+            # FIRTH_KAFKA_ADVERTISE to that load balancer's name.
+            - { name: FIRTH_KAFKA_PORT, value: "8473" }
             - { name: FIRTH_MEMORY, value: 8g }
             - { name: FIRTH_TLS_CERT, value: /tls/tls.crt }
             - { name: FIRTH_TLS_KEY, value: /tls/tls.key }
@@ -90,6 +94,7 @@ spec:
           ports:
             - { name: https, containerPort: 8471 }
             - { name: flight, containerPort: 8472 }
+            - { name: kafka, containerPort: 8473 }
           # No CPU limit: a node that is throttled for 2 s loses its buckets.
           resources:
             requests: { cpu: "4", memory: 8Gi }

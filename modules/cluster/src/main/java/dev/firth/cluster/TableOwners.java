@@ -4,5 +4,5 @@ import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.Optional;
 
-/** The owner of each of a table's buckets, where there is one. */
-public record TableOwners(TableRef table, List<Optional<Member>> byBucket) {}
+/** The HTTP address of the owner of each of a table's buckets, where there is one. */
+public record TableOwners(TableRef table, List<Optional<String>> urls) {}

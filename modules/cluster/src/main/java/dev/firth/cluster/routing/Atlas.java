@@ -9,6 +9,7 @@ import dev.firth.cluster.TableOwners;
 import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.cluster.directory.Directory;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
 import java.util.AbstractList;
@@ -32,6 +33,9 @@ public final class Atlas {
   private final Map<TableRef, Cached> maps = new HashMap<>();
   private final Map<TableRef, Cached> peeks = new HashMap<>();
 
+  /** A client may ask about all tables at once, and the log needs connections to the store too. */
+  private final Gate peeking = new Gate(256);
+
   public Atlas(Context context, Directory directory) {
     this.context = context;
     this.directory = directory;
@@ -46,10 +50,12 @@ public final class Atlas {
 
   /** Every bucket's owner, if it has one. */
   public CompletableFuture<TableOwners> owners(StreamTable table) {
-    return cached(peeks, table, bucket -> directory.peek(table.ref(), bucket))
+    return cached(peeks, table, bucket -> peeking.run(1, () -> directory.peek(table.ref(), bucket)))
         .thenApply(
             reads ->
-                reads.stream().map(read -> Optional.ofNullable(read.record().owner())).toList())
+                reads.stream()
+                    .map(read -> Optional.ofNullable(read.record().owner()).map(Member::url))
+                    .toList())
         .thenApply(owners -> new TableOwners(table.ref(), owners));
   }
 

@@ -1,16 +1,15 @@
 package dev.firth.kafka.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.firth.cluster.Member;
 import dev.firth.cluster.TableOwners;
 import dev.firth.kafka.net.Api;
 import dev.firth.kafka.net.Call;
 import dev.firth.kafka.net.RequestLimits;
 import dev.firth.runtime.Futures;
-import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.server.NodeServices;
 import dev.firth.server.auth.Caller;
@@ -23,7 +22,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
@@ -43,23 +41,21 @@ import org.apache.kafka.common.protocol.Errors;
  */
 public final class MetadataApi {
 
-  /**
-   * A client that gets no answer drops the connection, so a slow table is reported as leaderless.
-   */
-  private static final long LOOKUP_MS = 3_000;
-
-  private static final int LOOKUPS_AT_ONCE = 64;
+  /** A topic as it was asked for, and its table's name. That fails if the caller may not see it. */
+  private record Asked(MetadataRequestTopic topic, CompletableFuture<TableName> name) {}
 
   private final NodeServices services;
   private final Brokers brokers;
   private final String clusterId;
   private final TopicIds ids;
+  private final OwnerLookups lookups;
 
   public MetadataApi(NodeServices services, Brokers brokers) {
     this.services = services;
     this.brokers = brokers;
     UUID ofStore = UUID.nameUUIDFromBytes(services.node().storage().uri("").getBytes(UTF_8));
     clusterId = TopicIds.of(ofStore).toString();
+    lookups = new OwnerLookups(services.loop(), services.node()::owners);
     ids = new TopicIds(services.loop(), services.node());
   }
 
@@ -106,7 +102,7 @@ public final class MetadataApi {
       RequestLimits.check(request.topics(), _ -> List.of());
     }
     Set<Broker> leaders = new HashSet<>();
-    Gate lookups = new Gate(LOOKUPS_AT_ONCE);
+    long untilMs = services.loop().nowMs() + OwnerLookups.LIMIT_MS;
     return services
         .node()
         .inService()
@@ -117,8 +113,12 @@ public final class MetadataApi {
                     : completedFuture(request.topics().stream().distinct().toList()))
         .thenCompose(
             asked ->
-                Futures.map(
-                    asked, topic -> lookups.run(1, () -> describe(topic, call.caller(), leaders))))
+                describe(
+                    asked.stream()
+                        .map(topic -> new Asked(topic, nameOf(topic, call.caller())))
+                        .toList(),
+                    untilMs,
+                    leaders))
         .thenApply(
             topics -> {
               MetadataResponseData answer = withBrokers(leaders);
@@ -160,53 +160,62 @@ public final class MetadataApi {
     return answer;
   }
 
-  private CompletableFuture<MetadataResponseTopic> describe(
-      MetadataRequestTopic asked, Caller caller, Set<Broker> leaders) {
-    boolean byId = !asked.topicId().equals(Uuid.ZERO_UUID);
-    var owners =
-        Futures.done()
-            .thenCompose(
-                _ ->
-                    byId
-                        ? owners(asked.topicId(), caller)
-                        : owners(TableName.parse(requireNonNullElse(asked.name(), "")), caller));
-    return Futures.within(services.loop(), LOOKUP_MS, "Looking up a table", owners)
-        .thenApply(found -> topic(found, leaders))
-        .exceptionally(
-            failure -> {
-              Errors error = TopicErrors.of(failure, Errors.LEADER_NOT_AVAILABLE);
-              boolean unknownId = byId && error == Errors.UNKNOWN_TOPIC_OR_PARTITION;
-              return new MetadataResponseTopic()
-                  .setName(asked.name())
-                  .setTopicId(asked.topicId())
-                  .setErrorCode((unknownId ? Errors.UNKNOWN_TOPIC_ID : error).code());
-            });
+  private CompletableFuture<TableName> nameOf(MetadataRequestTopic topic, Caller caller) {
+    CompletableFuture<TableName> name =
+        isById(topic)
+            ? Futures.within(
+                    services.loop(),
+                    OwnerLookups.LIMIT_MS / 2,
+                    "Finding a topic ID",
+                    ids.find(topic.topicId()))
+                .thenApply(found -> found.orElseThrow(MetadataApi::unknownId))
+            : Futures.done().thenApply(_ -> TableName.parse(requireNonNullElse(topic.name(), "")));
+    return name.thenAccept(caller::requireAny).thenCompose(_ -> name);
   }
 
-  private CompletableFuture<TableOwners> owners(TableName table, Caller caller) {
-    caller.requireAny(table);
-    return services.node().owners(table);
+  private CompletableFuture<List<MetadataResponseTopic>> describe(
+      List<Asked> all, long untilMs, Set<Broker> leaders) {
+    return Futures.map(all, asked -> asked.name().handle((name, _) -> Optional.ofNullable(name)))
+        .thenApply(names -> lookups.start(names.stream().flatMap(Optional::stream), untilMs))
+        .thenCompose(
+            owners ->
+                Futures.map(
+                    all,
+                    asked ->
+                        asked
+                            .name()
+                            .thenCompose(name -> requireNonNull(owners.get(name)))
+                            .thenApply(found -> topic(asked.topic(), found, leaders))
+                            .exceptionally(failure -> refusal(asked.topic(), failure))));
   }
 
-  private CompletableFuture<TableOwners> owners(Uuid id, Caller caller) {
-    Supplier<FirthException> unknown =
-        () -> new FirthException(ErrorCode.NOT_FOUND, "No table has the topic ID " + id);
-    return ids.find(id)
-        .thenCompose(name -> owners(name.orElseThrow(unknown), caller))
-        .thenApply(
-            found -> {
-              if (!ids.learn(found.table()).equals(id)) {
-                throw unknown.get();
-              }
-              return found;
-            });
+  private static MetadataResponseTopic refusal(MetadataRequestTopic asked, Throwable failure) {
+    Errors error = TopicErrors.of(failure, Errors.LEADER_NOT_AVAILABLE);
+    boolean unknownId = isById(asked) && error == Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    return new MetadataResponseTopic()
+        .setName(asked.name())
+        .setTopicId(asked.topicId())
+        .setErrorCode((unknownId ? Errors.UNKNOWN_TOPIC_ID : error).code());
   }
 
-  private MetadataResponseTopic topic(TableOwners owners, Set<Broker> leaders) {
+  private static boolean isById(MetadataRequestTopic topic) {
+    return !topic.topicId().equals(Uuid.ZERO_UUID);
+  }
+
+  private static FirthException unknownId() {
+    return new FirthException(ErrorCode.NOT_FOUND, "No table has this topic ID");
+  }
+
+  private MetadataResponseTopic topic(
+      MetadataRequestTopic asked, TableOwners owners, Set<Broker> leaders) {
+    Uuid id = ids.learn(owners.table());
+    if (isById(asked) && !id.equals(asked.topicId())) {
+      throw unknownId();
+    }
     String name = owners.table().name().toString();
-    var topic = new MetadataResponseTopic().setName(name).setTopicId(ids.learn(owners.table()));
-    for (Optional<Member> owner : owners.byBucket()) {
-      Broker leader = owner.map(Member::url).flatMap(brokers::of).orElseGet(() -> standIn(name));
+    var topic = new MetadataResponseTopic().setName(name).setTopicId(id);
+    for (Optional<String> owner : owners.urls()) {
+      Broker leader = owner.flatMap(brokers::of).orElseGet(() -> standIn(name));
       leaders.add(leader);
       topic
           .partitions()

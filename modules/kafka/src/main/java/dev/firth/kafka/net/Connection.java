@@ -4,7 +4,6 @@ import dev.firth.server.auth.Caller;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
 import dev.firth.server.net.Refusals;
-import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -21,16 +20,12 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.ResponseHeader;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One client's connection. Its requests are worked on side by side and answered in order. It is not
  * read while too many are unanswered, or while the client does not read its answers.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
-  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-
   /** librdkafka sends a Produce for each partition, and all of them wait for the same segment. */
   static final int MAX_UNANSWERED = 1_024;
 
@@ -122,10 +117,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       frames.reading(reading);
       channel.config().setAutoRead(reading);
     } catch (RuntimeException e) {
-      FirthException refusal = Refusals.of(e);
-      traffic.refused(refusal.code());
-      LOG.info(
-          "Closing the Kafka connection from {}: {}", session.clientHost(), refusal.getMessage());
+      traffic.refused(session, Refusals.of(e));
       var _ = channel.flush().close();
     } finally {
       advancing = false;

@@ -118,7 +118,7 @@ final class Sasl {
           .setSessionLifetimeMs(
               caller.expiresAtMs() == Caller.NEVER ? 0 : Math.min(leftMs, Integer.MAX_VALUE));
     } catch (FirthException e) {
-      traffic.refused(e.code());
+      traffic.refused(call.session(), e);
       return refusal(Errors.SASL_AUTHENTICATION_FAILED, e.getMessage());
     }
   }

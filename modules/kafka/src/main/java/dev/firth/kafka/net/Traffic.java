@@ -2,13 +2,21 @@ package dev.firth.kafka.net;
 
 import dev.firth.server.status.Metrics;
 import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What the port counts for the node's metrics. Any thread may call. */
 final class Traffic {
+  private static final Logger LOG = LoggerFactory.getLogger(Traffic.class);
+
+  private final AtomicLong loggedSecond = new AtomicLong();
   private final Map<String, LongAdder> requests = new ConcurrentHashMap<>();
   private final Map<String, LongAdder> answerBytes = new ConcurrentHashMap<>();
   private final Map<String, LongAdder> refusals = new ConcurrentHashMap<>();
@@ -36,8 +44,13 @@ final class Traffic {
     add(answerBytes, api.name, bytes);
   }
 
-  void refused(ErrorCode code) {
-    add(refusals, code.text(), 1);
+  /** Refused clients reconnect at once, so at most one refusal a second is logged. */
+  void refused(Session session, FirthException refusal) {
+    add(refusals, refusal.code().text(), 1);
+    long second = Instant.now().getEpochSecond();
+    if (loggedSecond.getAndSet(second) != second) {
+      LOG.info("Refused a Kafka client at {}: {}", session.clientHost(), refusal.getMessage());
+    }
   }
 
   private static void add(Map<String, LongAdder> counts, String label, long amount) {

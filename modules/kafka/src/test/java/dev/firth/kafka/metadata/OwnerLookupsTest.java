@@ -1,0 +1,41 @@
+package dev.firth.kafka.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.cluster.TableOwners;
+import dev.firth.runtime.ManualLoop;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class OwnerLookupsTest {
+  @Test
+  void aListThatTakesTooLongIsCompleteAtTheSecondTry() {
+    ManualLoop loop = new ManualLoop(1);
+    var lookups =
+        new OwnerLookups(
+            loop,
+            name ->
+                loop.sleep(OwnerLookups.LIMIT_MS / 2 - 1)
+                    .thenApply(
+                        _ -> new TableOwners(new TableRef(UUID.randomUUID(), name), List.of())));
+    List<TableName> names =
+        IntStream.range(0, 5 * OwnerLookups.AT_ONCE)
+            .mapToObj(n -> new TableName("t", "t" + n))
+            .toList();
+
+    for (int expected : List.of(2 * OwnerLookups.AT_ONCE, names.size())) {
+      var found = lookups.start(names.stream(), loop.nowMs() + OwnerLookups.LIMIT_MS).values();
+      loop.advance(OwnerLookups.LIMIT_MS);
+      assertThat(found)
+          .allMatch(CompletableFuture::isDone)
+          .filteredOn(lookup -> !lookup.isCompletedExceptionally())
+          .hasSize(expected);
+      loop.advance(OwnerLookups.LIMIT_MS);
+    }
+  }
+}
