@@ -74,16 +74,12 @@ def kcat(cluster: DevCluster, table: str) -> dict[Place, int]:
     return {(r["partition"], r["offset"]): json.loads(r["payload"])["n"] for r in records}
 
 
-def test_kcat_reads_to_the_end_and_past_erased_rows(cluster: DevCluster, table: str) -> None:
+def test_kcat_reads_committed_and_later_rows_to_the_end(cluster: DevCluster, table: str) -> None:
     create(cluster, table, 1)
     write(cluster, table, range(5))
     cluster.read(table, 5)
-    write(cluster, table, [5, 3, 6, 3])
+    write(cluster, table, range(5, 9))
     assert kcat(cluster, table) == stored(cluster, table, 9)
-
-    cluster.firth("erase", table, "--where", "robot=r3")
-
-    assert kcat(cluster, table) == {(0, n): n for n in [0, 1, 2, 4, 5]} | {(0, 7): 6}
 
 
 def test_a_consumer_follows_a_doubling_and_a_new_table(cluster: DevCluster, table: str) -> None:

@@ -4,6 +4,8 @@ import static dev.firth.kafka.Consumers.take;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.InetAddress;
+import java.net.Socket;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +118,15 @@ class ConsumerTest {
 
       consumer.seek(new TopicPartition("t.large", 0), 4);
       assertThatThrownBy(() -> take(consumer, 1)).isInstanceOf(OffsetOutOfRangeException.class);
+    }
+  }
+
+  @Test
+  void aConnectionPastTheNodesLimitIsClosedAtOnce() throws Exception {
+    try (var full = new KafkaCluster(1, null, 0);
+        var socket = new Socket(InetAddress.getLoopbackAddress(), full.kafkaPort(0))) {
+      socket.setSoTimeout(60_000);
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
   }
 

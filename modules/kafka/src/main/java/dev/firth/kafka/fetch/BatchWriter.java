@@ -3,7 +3,6 @@ package dev.firth.kafka.fetch;
 import dev.firth.rows.JsonRowWriter;
 import dev.firth.rows.LoggedRows;
 import dev.firth.rows.format.RowBytes;
-import dev.firth.server.net.BodyBudget;
 import dev.firth.tables.BucketPage;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
@@ -42,8 +41,7 @@ final class BatchWriter {
   private int lastRecordBytes;
   private long next;
 
-  private BatchWriter(
-      BucketPage page, RecordColumns columns, int maxBytes, BodyBudget.Claim memory) {
+  private BatchWriter(BucketPage page, RecordColumns columns, int maxBytes, BatchMemory memory) {
     this.page = page;
     this.columns = columns;
     baseOffset = page.rows().getFirst().offset();
@@ -73,11 +71,7 @@ final class BatchWriter {
    * even that is too little.
    */
   static @Nullable Batch write(
-      BucketPage page,
-      RecordColumns columns,
-      int maxBytes,
-      int maxAloneBytes,
-      BodyBudget.Claim memory)
+      BucketPage page, RecordColumns columns, int maxBytes, int maxAloneBytes, BatchMemory memory)
       throws IOException {
     if (maxAloneBytes < HEADER_BYTES) {
       return null;
@@ -87,7 +81,7 @@ final class BatchWriter {
         : new BatchWriter(page, columns, maxBytes, memory).fill(maxBytes, maxAloneBytes);
   }
 
-  /** A batch without records moves a client past erased rows, as after Kafka's compaction. */
+  /** A batch without records moves a client past a gap, as after Kafka's compaction. */
   private static Batch gapUpTo(long next) {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     DefaultRecordBatch.writeEmptyHeader(

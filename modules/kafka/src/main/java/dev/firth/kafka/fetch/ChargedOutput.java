@@ -1,6 +1,5 @@
 package dev.firth.kafka.fetch;
 
-import dev.firth.server.net.BodyBudget;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.OutputStream;
@@ -13,10 +12,10 @@ final class ChargedOutput extends OutputStream {
 
   private static final int MAX_SPARE_BYTES = 2 << 20;
 
-  private final BodyBudget.Claim memory;
+  private final BatchMemory memory;
   private final ByteBufferOutputStream stream;
 
-  ChargedOutput(BodyBudget.Claim memory, int expectedBytes) {
+  ChargedOutput(BatchMemory memory, int expectedBytes) {
     this.memory = memory;
     memory.grow(expectedBytes);
     stream = new ByteBufferOutputStream(expectedBytes);

@@ -3,6 +3,7 @@ package dev.firth.kafka.fetch;
 import dev.firth.runtime.Loop;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.tables.BucketPage;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
@@ -80,6 +81,12 @@ final class Cursor {
   void read(int maxBytes, long shortWaitMs) {
     // A single row can be larger than what is asked for.
     expectedBytes = isBehind() ? Math.max(maxBytes, lastPageBytes) : 0;
+    try {
+      memory.resize(expectedBytes);
+    } catch (FirthException full) {
+      error = ReadErrors.of(full);
+      return;
+    }
     var read = topic.read(bucket, offset, maxBytes, lag == Lag.AT_END ? LONG_WAIT_MS : shortWaitMs);
     reading = read;
     var _ =
@@ -91,6 +98,7 @@ final class Cursor {
                     reading = null;
                     if (failure != null) {
                       error = ReadErrors.of(failure);
+                      memory.release();
                       lag = isBehind() ? lag : Lag.UNKNOWN;
                     }
                     changed.run();
@@ -173,7 +181,7 @@ final class Cursor {
     return askedMs >= timeMs;
   }
 
-  private void close() {
+  void close() {
     if (reading != null) {
       reading.cancel(false);
       reading = null;
@@ -186,6 +194,7 @@ final class Cursor {
     end = found.end();
     if (found.next() == offset) {
       lag = Lag.AT_END;
+      memory.release();
       return;
     }
     lag = found.next() < end ? Lag.BEHIND : Lag.UNKNOWN;

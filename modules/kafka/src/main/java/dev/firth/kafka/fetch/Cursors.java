@@ -21,17 +21,17 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 final class Cursors {
-  /** What the partitions that are behind may hold and expect together. The others get as much. */
+  /** What the partitions that are behind may hold and reserve together. */
   static final int WINDOW_BYTES = 16 << 20;
 
-  /** The window while the node's memory for consumers is half used. */
-  private static final int SMALL_WINDOW_BYTES = 1 << 20;
+  /** What all other reads may bring together. They reserve nothing, since most only wait. */
+  private static final int UNRESERVED_BYTES = 1 << 20;
 
-  /** A read of files costs trips to the store, so it is not made smaller than this. */
+  /** A read of files costs trips to the store, so it is smaller only when memory is short. */
   private static final int CATCH_UP_BYTES = 1 << 20;
 
   /** How long rows are held, and how long a partition is read that the client has left out. */
-  static final long KEEP_MS = 3_000;
+  static final long KEEP_MS = 10_000;
 
   /** Some clients fetch again at once after an error. */
   private static final long ERROR_DELAY_MS = 100;
@@ -106,6 +106,15 @@ final class Cursors {
             });
   }
 
+  /** Ends all reads and frees their memory, as the connection has closed. */
+  void close() {
+    all().forEach(Cursor::close);
+    cursors.clear();
+    if (poll != null) {
+      poll.over().complete(null);
+    }
+  }
+
   /** One segment wakes many partitions, and all of them should get into one answer. */
   private void reviewSoon() {
     if (!reviewDue) {
@@ -159,8 +168,8 @@ final class Cursors {
     if (idle.isEmpty()) {
       return;
     }
-    int window = budget.hasRoomToWait() ? WINDOW_BYTES : SMALL_WINDOW_BYTES;
-    int share = Math.min(window / open.cursors().size(), BucketReader.MAX_BYTES);
+    int count = open.cursors().size();
+    int large = Math.clamp(WINDOW_BYTES / count, CATCH_UP_BYTES, BucketReader.MAX_BYTES);
     long used = all().mapToLong(Cursor::bytes).sum();
     // Pages of partitions that the client has paused must not hold up all the others.
     boolean catchingUp =
@@ -168,9 +177,9 @@ final class Cursors {
     long waitMs = Math.min(open.waitMs() / 2, SHORT_WAIT_MS);
     for (Cursor cursor : idle) {
       if (!cursor.isBehind()) {
-        cursor.read(share, waitMs);
-      } else if (used < window || !catchingUp) {
-        cursor.read(Math.max(share, CATCH_UP_BYTES), waitMs);
+        cursor.read(UNRESERVED_BYTES / count, waitMs);
+      } else if (!catchingUp || (used < WINDOW_BYTES && budget.hasRoomToWait())) {
+        cursor.read(budget.hasRoomToWait() ? large : CATCH_UP_BYTES / 4, waitMs);
         used += cursor.bytes();
         catchingUp = true;
       }

@@ -71,11 +71,16 @@ public final class FetchApi {
         FetchRequestData.class,
         (request, call) -> {
           RequestLimits.check(request.topics(), FetchTopic::partitions);
-          Cursors cursors =
-              call.session().state(Cursors.class, () -> new Cursors(loop, node.reader(), budget));
+          Cursors cursors = call.session().state(Cursors.class, () -> open(call.session()));
           return Futures.enter(
               loop::admit, () -> cursors.inTurn(() -> fetch(request, call, cursors)));
         });
+  }
+
+  private Cursors open(Session session) {
+    Cursors cursors = new Cursors(loop, node.reader(), budget);
+    session.onClose(() -> loop.admit(cursors::close));
+    return cursors;
   }
 
   private CompletableFuture<FetchResponseData> fetch(
@@ -159,14 +164,16 @@ public final class FetchApi {
   }
 
   /** Runs off the loop. As in Kafka, the answer's first record is sent however large it is. */
-  private static Map<Cursor, BatchWriter.Batch> encode(
-      List<Found> all, int maxBytes, BodyBudget.Claim memory) throws IOException {
+  private Map<Cursor, BatchWriter.Batch> encode(
+      List<Found> all, int maxBytes, BodyBudget.Claim claim) throws IOException {
     Map<Cursor, BatchWriter.Batch> sent = new HashMap<>();
-    int room = Math.max(0, maxBytes);
+    // Answers shrink as memory runs short, so that all consumers go on.
+    int room = Math.clamp((budget.limit() - budget.used()) / 16, 0, Math.max(0, maxBytes));
     for (Found found : all) {
       Wanted wanted = found.wanted();
       RecordColumns columns = wanted.cursor().topic.columns(found.page().table());
       int share = Math.clamp(wanted.maxBytes(), 0, room);
+      BatchMemory memory = new BatchMemory(budget, claim, found.page());
       try {
         if (!(BatchWriter.write(
                 found.page(), columns, share, sent.isEmpty() ? Integer.MAX_VALUE : room, memory)

@@ -47,6 +47,11 @@ public final class BodyBudget {
     return limit;
   }
 
+  /** What a claim of any size can get while there is no other. */
+  public long largestClaim() {
+    return ceilingFor(Limits.WRITE_BYTES);
+  }
+
   public long used() {
     return used.get();
   }
