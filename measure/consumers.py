@@ -43,7 +43,8 @@ class Arrivals:
         self.steps = [[(0, 0.0)] for _ in range(BUCKETS)]
 
     def add(self, bucket: int, first: int, last: int, count: int) -> None:
-        assert first == self.steps[bucket][-1][0] and last + 1 == first + count
+        assert first == self.steps[bucket][-1][0]
+        assert last + 1 == first + count
         self.steps[bucket].append((last + 1, time.monotonic()))
 
     def await_rows(self, rows: int) -> None:
