@@ -7,7 +7,7 @@ The goal was 15% of the table's bytes before upkeep and 3% after, in PyIceberg, 
 
 All figures here are from a machine that others shared, at a load of 40 to 100 on 32 vCPUs. Counts of bytes and requests do not depend on that. CPU times do, so old and new code ran in turns in one process.
 
-The limit of 16 MiB below was later [lowered to 8](../runs/fleet-after-sorted-files.md), after `fleet` was run with it.
+The limit of 16 MiB below was later [lowered to 8](../runs/fleet-after-sorted-files.md), after `fleet` was run with it, and [then to 5.5](cheaper-flushes-and-merges.md).
 
 ## The order of a flush
 

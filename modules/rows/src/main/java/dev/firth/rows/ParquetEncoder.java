@@ -228,7 +228,7 @@ public final class ParquetEncoder {
       if (size.mayEnd(groupBytes)
           && (size.mustEnd(groupBytes) || !section.sameKey(runs.get(i - 1), next))) {
         file.endGroup();
-        groupBytes = 0;
+        groupBytes = size.excess(groupBytes);
       }
       add(next.run(), file, finder);
       if (checkKeys && !file.lastHadOneKey()) {

@@ -71,7 +71,7 @@ class FileLayoutTest {
 
   @Test
   void theSmallestFlushThatIsNeverMergedHasAKeyInUnderThreePercentOfItsRows() {
-    int writes = (int) Math.ceilDiv(GroupSize.LASTING_FLUSH_BYTES, 2 * 4_000);
+    int writes = (int) Math.ceilDiv(GroupSize.lastingBytes(5), 2 * 4_000);
     byte[] file = flush(writes, 4_000, i -> "robot-" + i % 1_000);
 
     for (int robot = 0; robot < 1_000; robot += 97) {

@@ -43,6 +43,9 @@ final class Merger {
    */
   private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
+  /** A merge of many inputs that reads little ahead needs a request for each row group. */
+  private static final long AHEAD_BYTES = Math.clamp(MEMORY_BYTES / 4, Merge.AHEAD_BYTES, 64 << 20);
+
   /** A file that holds the rows of others. */
   record Merged(List<SmallFile> inputs, NewFile output) {}
 
@@ -211,7 +214,7 @@ final class Merger {
   }
 
   private CompletableFuture<Optional<EncodedFile>> merge(Job job, Batch batch) {
-    long heapBytes = batch.decodedBytes + Math.min(batch.storedBytes, Merge.AHEAD_BYTES);
+    long heapBytes = batch.decodedBytes + Math.min(batch.storedBytes, AHEAD_BYTES);
     return decoding.run(heapBytes, () -> merge(job.table, batch.inputs));
   }
 
@@ -250,7 +253,7 @@ final class Merger {
   }
 
   private CompletableFuture<Void> runToEnd(Merge merge, List<Input> inputs) {
-    List<Merge.Read> wanted = merge.wanted();
+    List<Merge.Read> wanted = merge.wanted(AHEAD_BYTES);
     return Futures.map(
             wanted,
             read -> {

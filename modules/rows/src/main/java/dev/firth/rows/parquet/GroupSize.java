@@ -8,18 +8,25 @@ package dev.firth.rows.parquet;
  * @param bytes of rows, before compression
  */
 public record GroupSize(long bytes) {
-  private static final long LEAST_BYTES = 128 << 10;
+  private static final long LEAST_BYTES = 88 << 10;
+  private static final long LEAST_BYTES_BEFORE_MERGE = 256 << 10;
   private static final long LEAST_BYTES_PER_COLUMN = 4 << 10;
-
-  /** From this size on, compaction leaves a flush as it is, unless the table asks for more. */
-  public static final long LASTING_FLUSH_BYTES = 8 << 20;
 
   private static final long MOST_BYTES = 4 << 20;
 
+  /**
+   * From this size on, compaction leaves a file as it is, unless the table asks for more. The
+   * footer of 64 groups takes about 4 KiB for each column, and some readers fetch 64 KiB at least.
+   * Either is then under 1.25% of a file of up to 23 columns.
+   */
+  public static long lastingBytes(int columns) {
+    return Math.min(Math.max(columns, 16) * (352L << 10), 8L << 20);
+  }
+
   /** A flush is on the write path, so one that will soon be merged gets fewer groups. */
   public static GroupSize ofFlush(long fileBytes, int columns) {
-    return fileBytes < LASTING_FLUSH_BYTES
-        ? of(fileBytes, 16, 2 * LEAST_BYTES, columns)
+    return fileBytes < lastingBytes(columns)
+        ? of(fileBytes, 16, LEAST_BYTES_BEFORE_MERGE, columns)
         : ofMerge(fileBytes, columns);
   }
 
@@ -35,6 +42,11 @@ public record GroupSize(long bytes) {
   /** Whether a group of this size may end. Ask {@link #mustEnd} too, if its last key goes on. */
   public boolean mayEnd(long groupBytes) {
     return groupBytes >= bytes;
+  }
+
+  /** What a group that has ended passes on to the next, so that the file gets all its groups. */
+  public long excess(long groupBytes) {
+    return Math.min(groupBytes - bytes, bytes / 2);
   }
 
   public boolean mustEnd(long groupBytes) {

@@ -37,13 +37,6 @@ public record UpkeepRules(
   private static final int USUAL_FILES = 48;
   private static final int MOST_FILES = 256;
 
-  /**
-   * A flush of this size already costs a query for one key under 3% of its bytes. A higher limit
-   * gives fewer files, but has the busiest tables written twice: see
-   * journal/decisions/file-layout.md.
-   */
-  private static final long USUAL_SMALL_BYTES = GroupSize.LASTING_FLUSH_BYTES;
-
   private static final long MOST_SMALL_BYTES = 64 << 20;
 
   /** Rows may go once their value in a date or timestamp column is this old. */
@@ -93,8 +86,18 @@ public record UpkeepRules(
         enabled.equals("true"),
         (int) Settings.number(properties, COMPACTION_FILES, USUAL_FILES, MOST_FILES),
         (int) Settings.number(properties, COMPACTION_FILES, Integer.MAX_VALUE, MOST_FILES),
-        Settings.number(properties, COMPACTION_SMALL_BYTES, USUAL_SMALL_BYTES, MOST_SMALL_BYTES),
+        Settings.number(
+            properties, COMPACTION_SMALL_BYTES, usualSmallBytes(schema), MOST_SMALL_BYTES),
         maxAge(properties, schema));
+  }
+
+  /**
+   * A flush of this size already costs a query for one key under 3% of its bytes. A higher limit
+   * gives fewer files, but has the busiest tables written twice: see
+   * journal/decisions/cheaper-flushes-and-merges.md.
+   */
+  private static long usualSmallBytes(Schema schema) {
+    return GroupSize.lastingBytes(schema.idToName().size());
   }
 
   /** From how many files a manifest is indexed, and shared between roots. */
