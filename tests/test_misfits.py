@@ -129,3 +129,14 @@ def test_a_rescued_write_is_a_duplicate_once_the_table_is_strict(
         assert writer.write(rows, id="w:1").result().duplicate_rows == 2
         with pytest.raises(firth.FirthError, match="expected an int"):
             writer.write(rows, id="w:2")
+
+
+def test_rescued_fields_are_strict_json(cluster: DevCluster, table: str) -> None:
+    create(cluster, table, RESCUE)
+    row = {"robot": "r", "slope": math.nan, "ranges": [-math.inf]}
+    with firth.Client(cluster.url) as client:
+        client.writer(table).write(row)
+        client.writer(table).write(pa.Table.from_pylist([row]))
+
+    expected = '{"ranges":["-Infinity"],"slope":"NaN"}'
+    assert cluster.read(table, 2)["_rescued"].to_pylist() == [expected] * 2

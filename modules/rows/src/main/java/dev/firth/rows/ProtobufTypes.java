@@ -131,6 +131,11 @@ final class ProtobufTypes {
       return Types.TimestampType.withZone();
     } else if (isWrapper(message)) {
       return typeOf(message.getFields().getFirst(), depth);
+    } else if (message.getFields().isEmpty()) {
+      throw new BadValue(
+              path,
+              "the message " + message.getFullName() + " has no fields, so no column can hold it")
+          .advising("Give it a field, or keep it with " + WriteRules.UNKNOWN_FIELDS + "=rescue");
     }
     return Types.StructType.of(
         message.getFields().stream()

@@ -66,6 +66,16 @@ class ConversionTest {
   }
 
   @Test
+  void rescuedNumbersThatJsonLacksAreQuoted() {
+    Record row =
+        read(RESCUING, "{'key':'a','seq':1,'a':NaN,'b':{'N\\'I':[-Infinity, 1E-3,'NaN']}}")
+            .getFirst();
+
+    assertThat(row.getField("_rescued"))
+        .isEqualTo("{'a':'NaN','b':{'N\\'I':['-Infinity', 1E-3,'NaN']}}".replace('\'', '"'));
+  }
+
+  @Test
   void aBadRowKeepsTheValuesThatFit() {
     List<Record> rows =
         read(RESCUING, "{'speed':'n/a','key':'a','seq':1}\r\n{'key':'b','speed':1.2\r\n 17\r\n");

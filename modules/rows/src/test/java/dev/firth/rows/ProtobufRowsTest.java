@@ -32,6 +32,12 @@ class ProtobufRowsTest {
       name: "t.proto" syntax: "proto3"
       dependency: ["google/protobuf/timestamp.proto", "google/protobuf/wrappers.proto"]
       enum_type { name: "Mode" value { name: "IDLE" number: 0 } value { name: "DRIVE" number: 1 } }
+      message_type { name: "Stop" }
+      message_type {
+        name: "Command"
+        field { name: "key" number: 1 type: TYPE_STRING }
+        field { name: "stop" number: 2 type_name: "Stop" }
+      }
       message_type {
         name: "Row"
         field { name: "key" number: 1 type: TYPE_STRING }
@@ -122,6 +128,18 @@ class ProtobufRowsTest {
   }
 
   @Test
+  void aMessageWithoutFieldsIsRefusedByNameOrRescued() throws IOException {
+    RowSchema adding = described(schema, "Command", WriteRules.UNKNOWN_FIELDS, "add");
+    RowSchema rescuing = described(schema, "Command", WriteRules.UNKNOWN_FIELDS, "rescue");
+    byte[] stop = message(adding, "key: 'k' stop {}").toByteArray();
+
+    assertThatThrownBy(() -> read(adding, stop, false))
+        .hasMessageContaining("column 'stop': the message Stop has no fields");
+    assertThat(read(rescuing, stop, false).getFirst().getField("_rescued"))
+        .isEqualTo("{\"stop\":{}}");
+  }
+
+  @Test
   void aDamagedMessageIsARowOrIsKeptWhole() throws IOException {
     RowSchema rescuing = described(schema, WriteRules.BAD_ROWS, "rescue");
     byte[] valid =
@@ -155,6 +173,11 @@ class ProtobufRowsTest {
 
   private static RowSchema described(RowSchema columns, String property, String value)
       throws IOException {
+    return described(columns, "Row", property, value);
+  }
+
+  private static RowSchema described(
+      RowSchema columns, String message, String property, String value) throws IOException {
     byte[] files =
         FileDescriptorSet.newBuilder()
             .addFile(TimestampProto.getDescriptor().toProto())
@@ -167,7 +190,7 @@ class ProtobufRowsTest {
         property,
         value,
         WriteRules.PROTOBUF_MESSAGE,
-        "Row",
+        message,
         WriteRules.PROTOBUF_DESCRIPTOR,
         Base64.getEncoder().encodeToString(files));
   }

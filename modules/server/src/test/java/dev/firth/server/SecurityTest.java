@@ -451,10 +451,19 @@ class SecurityTest {
     String before = cluster.sendAsNode("GET", "/api/tables/fleet.growing", "").text();
     var with = cluster.write(1, "fleet.growing", "r1:3", rows, "Authorization", evolving);
     var retry = cluster.write(0, "fleet.growing", "r1:1", rows, "Authorization", evolving);
+    String slow = "g".repeat(200);
+    limit(slow, 1);
+    String[] limited = bearer(TOKENS.mint(Set.of(WRITE, Scope.EVOLVE), List.of("*"), slow, expiry));
+    cluster.write(0, "fleet.growing", slow + ":1", row(slow, 1), limited);
+    String belated = "{\"robot\": \"%s\", \"belated\": 1}".formatted(slow);
+    var overRate = cluster.write(0, "fleet.growing", slow + ":2", belated, limited);
 
     assertThat(without.json().findValuesAsText("row")).containsExactly("1", "2");
     assertThat(foreign.status()).isEqualTo(403);
     assertThat(before).doesNotContain("fresh");
+    assertThat(overRate.status()).isEqualTo(429);
+    assertThat(cluster.sendAsNode("GET", "/api/tables/fleet.growing", "").text())
+        .doesNotContain("belated");
     assertThat(with.json().findValuesAsText("row")).containsExactly("2");
     assertThat(retry.json().findValuesAsText("duplicate")).containsExactly("true");
     String reader = "Bearer " + token(Scope.READ, "*");

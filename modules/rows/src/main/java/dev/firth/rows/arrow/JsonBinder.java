@@ -225,11 +225,17 @@ final class JsonBinder {
       case Precision.HALF ->
           scalar(
               Types.FloatType.get(),
-              (array, i) -> Float.float16ToFloat(array.buffers()[0].getShort(2 * i)));
+              (array, i) -> number(Float.float16ToFloat(array.buffers()[0].getShort(2 * i))));
       case Precision.SINGLE ->
-          scalar(Types.FloatType.get(), (array, i) -> array.buffers()[0].getFloat(4 * i));
-      default -> scalar(Types.DoubleType.get(), (array, i) -> array.buffers()[0].getDouble(8 * i));
+          scalar(Types.FloatType.get(), (array, i) -> number(array.buffers()[0].getFloat(4 * i)));
+      default ->
+          scalar(Types.DoubleType.get(), (array, i) -> number(array.buffers()[0].getDouble(8 * i)));
     };
+  }
+
+  /** JSON has no number for NaN or infinity. */
+  private static String number(Number value) {
+    return Double.isFinite(value.doubleValue()) ? value.toString() : "\"" + value + "\"";
   }
 
   private static Bound decimals(Decimal type) {

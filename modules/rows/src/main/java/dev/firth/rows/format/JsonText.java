@@ -28,6 +28,30 @@ public final class JsonText {
     out.putByte('"');
   }
 
+  /**
+   * Appends JSON that may have a bare NaN or infinity. Strict parsers take those only in quotes.
+   */
+  public static void putStrict(byte[] json, Bytes out) {
+    int copied = 0;
+    boolean inString = false;
+    int at = 0;
+    while (at < json.length) {
+      if (inString || (json[at] != 'N' && json[at] != 'I')) {
+        inString ^= json[at] == '"';
+        at += json[at] == '\\' ? 2 : 1;
+        continue;
+      }
+      int from = at > 0 && (json[at - 1] == '-' || json[at - 1] == '+') ? at - 1 : at;
+      while (at < json.length && Character.isLetter(json[at])) {
+        at++;
+      }
+      out.put(json, copied, from - copied);
+      quote(ByteBuffer.wrap(json, from, at - from), out);
+      copied = at;
+    }
+    out.put(json, copied, json.length - copied);
+  }
+
   /** Appends text that is JSON already. */
   public static void put(String json, Bytes out) {
     out.put(json.getBytes(UTF_8));

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
+import dev.firth.rows.format.JsonText;
 import dev.firth.rows.format.SentRow;
 import dev.firth.rows.format.TimeRules;
 import dev.firth.rows.format.UnknownFields;
@@ -205,7 +206,7 @@ public final class JsonRow implements SentRow<IOException> {
 
     @Override
     public void writeJson(Bytes out) {
-      out.put(plainJson(from, to));
+      JsonText.putStrict(plainJson(from, to), out);
     }
 
     @Override

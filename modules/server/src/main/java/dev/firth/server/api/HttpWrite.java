@@ -178,6 +178,7 @@ final class HttpWrite {
     }
 
     private CompletableFuture<Receipt> addColumnsAndSend(Target target) {
+      caller.spend(table, 0);
       return intake
           .evolution()
           .addColumns(target, sent, io)

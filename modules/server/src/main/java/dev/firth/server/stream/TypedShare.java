@@ -72,6 +72,7 @@ final class TypedShare {
   /** A later revision may take the rows: one with new columns, or one that this node has missed. */
   private CompletableFuture<CheckedShare> convertAgain(Target tried, Throwable error) {
     if (Futures.cause(error) instanceof Sent.NeedsColumns) {
+      sent.caller().spend(share.table().name(), 0);
       return intake
           .evolution()
           .addColumns(tried, sent, thread)
