@@ -1,6 +1,6 @@
 """How fast followers that are far behind read a table from its files, and what that costs a node.
 
-python -m measure.replay frames|events MB_PER_S SECONDS [SKEW]
+python -m measure.replay frames|events MB_PER_S SECONDS [NODE_MEMORY [SKEW]]
 
 Robot r of 1,000 writes in proportion to r ** -SKEW. The rows are read as Arrow over HTTP, after
 their versions have been joined. A MB is a million bytes of values.
@@ -122,10 +122,10 @@ def beside_writes(cluster: DevCluster, name: str, work: Callable[[], object]) ->
     print(f"{name}: {acks.result()}", flush=True)
 
 
-def main(shape: str, mb_per_s: str, seconds: str, skew: str = "0.5") -> None:
+def main(shape: str, mb_per_s: str, seconds: str, memory: str = "8g", skew: str = "0.5") -> None:
     with (
         tempfile.TemporaryDirectory() as directory,
-        dev_cluster(Path(directory), 1, latency="50-200") as cluster,
+        dev_cluster(Path(directory), 1, latency="50-200", memory=memory) as cluster,
     ):
         columns = "robot string, ts timestamptz, x double, y double, speed double, payload binary"
         settings = ("--set=firth.recent-snapshots=4", f"--buckets={BUCKETS}")

@@ -187,7 +187,11 @@ def clean_environment() -> dict[str, str]:
 
 @contextlib.contextmanager
 def dev_cluster(
-    directory: Path, nodes: int, environment: Mapping[str, str] | None = None, latency: str = "5-20"
+    directory: Path,
+    nodes: int,
+    environment: Mapping[str, str] | None = None,
+    latency: str = "5-20",
+    memory: str = "2g",
 ) -> Iterator[DevCluster]:
     """Runs `firth dev` on free ports, building the project first if need be."""
     log = directory / "dev.log"
@@ -195,7 +199,7 @@ def dev_cluster(
     options = ["--nodes", str(nodes), "--dir", str(directory), "--port", "0", "--latency", latency]
     with log.open("w") as output:
         process = subprocess.Popen(
-            [FIRTH, "dev", *options],
+            [FIRTH, "dev", *options, "--memory", memory],
             env={**clean_environment(), **(environment or {})},
             stdout=output,
             stderr=subprocess.STDOUT,
