@@ -1,5 +1,6 @@
 package dev.firth.rows.parquet;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** Where each bucket's rows are in a flushed file. Safe for any thread once it has been built. */
 public final class BucketIndex {
   private final Map<Integer, Entry> entries = new TreeMap<>();
+
+  /** The entries that {@link #add} has made. A flush may call it for every row. */
+  private @Nullable Entry[] byBucket = {};
 
   /**
    * One bucket's rows. Offsets between them may lie in the files of the flush's other partitions.
@@ -56,7 +60,14 @@ public final class BucketIndex {
 
   /** Notes rows with consecutive offsets in one row group. */
   void add(int bucket, long offset, int rows, int group) {
-    Entry entry = entries.computeIfAbsent(bucket, Entry::new);
+    if (bucket >= byBucket.length) {
+      byBucket = Arrays.copyOf(byBucket, 2 * bucket + 1);
+    }
+    Entry entry = byBucket[bucket];
+    if (entry == null) {
+      entry = entries.computeIfAbsent(bucket, Entry::new);
+      byBucket[bucket] = entry;
+    }
     entry.from = Math.min(entry.from, offset);
     entry.to = Math.max(entry.to, offset + rows);
     entry.rows += rows;
