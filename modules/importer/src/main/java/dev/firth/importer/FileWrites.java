@@ -27,6 +27,7 @@ import dev.firth.wire.RowOrder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +50,9 @@ import org.jspecify.annotations.Nullable;
  * The first write that fails ends the reading.
  */
 public final class FileWrites {
+  private static final long MOST_KEPT_BYTES =
+      Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
+
   private final FirthClient client;
   private final TableWriter table;
   private final @Nullable String writer;
@@ -120,17 +124,19 @@ public final class FileWrites {
       // Releases up to 0.2.0 cut by encoded size, and what they began must go on under their IDs.
       earlier = trial.findEarlier(writer);
       if (earlier.wroteAnything()) {
+        trial.kept = null;
         cuts = rows -> rows.bytes() >= WriteCuts.WRITE_BYTES;
       } else {
         earlier = trial.findEarlier(writer + "/files");
       }
     }
     RowSchema read = trial.columns;
-    RowFeed feed =
-        new RowFeed(
-            read,
-            cuts,
-            rows -> send(read == schema ? rows.take() : ByName.convert(read, schema, rows.take())));
+    Consumer<List<BucketRows>> sender =
+        rows -> send(read == schema ? rows : ByName.convert(read, schema, rows));
+    if (trial.kept instanceof List<List<BucketRows>> all) {
+      return finish(() -> all.forEach(sender));
+    }
+    RowFeed feed = new RowFeed(read, cuts, rows -> sender.accept(rows.take()));
     return finish(() -> read(quiet, files, feed));
   }
 
@@ -324,6 +330,10 @@ public final class FileWrites {
   private final class Trial implements RowFeed.Drain {
     final RowSchema columns;
     private int count;
+    private long bytes;
+
+    /** The writes, unless they are too many to hold. Then the files are read again. */
+    @Nullable List<List<BucketRows>> kept = new ArrayList<>();
 
     Trial(RowSchema columns) {
       this.columns = columns;
@@ -331,7 +341,12 @@ public final class FileWrites {
 
     @Override
     public void accept(TextRows rows) {
-      rows.take();
+      bytes += rows.bytes();
+      List<BucketRows> write = rows.take();
+      kept = bytes > MOST_KEPT_BYTES ? null : kept;
+      if (kept != null) {
+        kept.add(write);
+      }
       count++;
     }
 

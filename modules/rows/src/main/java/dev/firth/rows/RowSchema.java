@@ -374,12 +374,16 @@ public final class RowSchema {
   private List<BucketRows> regroup(Bytes rows, int[] ends, int[] bucketOfRow) {
     Bytes[] shares = new Bytes[buckets];
     int[] counts = new int[buckets];
+    int[] sizes = new int[buckets];
+    for (int i = 0; i < ends.length; i++) {
+      sizes[bucketOfRow[i]] += ends[i] - (i == 0 ? 0 : ends[i - 1]);
+    }
     RowOrder order = new RowOrder();
     int at = 0;
     for (int i = 0; i < ends.length; i++) {
       int bucket = bucketOfRow[i];
       if (counts[bucket]++ == 0) {
-        shares[bucket] = new Bytes(ends[i] - at);
+        shares[bucket] = new Bytes(sizes[bucket]);
       }
       shares[bucket].put(rows.array(), at, ends[i] - at);
       order.add(bucket, ends[i] - at);

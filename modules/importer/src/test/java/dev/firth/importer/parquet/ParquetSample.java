@@ -54,6 +54,10 @@ final class ParquetSample {
   private final Path path;
   private ReadOptions options = ReadOptions.NONE;
 
+  ParquetSample(Path path) {
+    this.path = path;
+  }
+
   ParquetSample(Path folder, String fields, Consumer<Group> fill) throws IOException {
     this(folder, fields, CompressionCodecName.UNCOMPRESSED, fill);
   }
@@ -153,7 +157,7 @@ final class ParquetSample {
     return feed.count();
   }
 
-  private ParquetSlice slice() throws IOException {
+  ParquetSlice slice() throws IOException {
     return new ParquetSlice(inputs, file().whole(), columns());
   }
 
@@ -165,7 +169,7 @@ final class ParquetSample {
     return inputs.find(List.of(path.toString())).getFirst();
   }
 
-  private static PartitionSpec spec(String columns) {
+  static PartitionSpec spec(String columns) {
     Schema schema = SchemaParser.fromJson(Catalog.schemaOf(columns));
     return PartitionSpec.builderFor(schema).build();
   }

@@ -51,6 +51,11 @@ public record ChunkDecoder(
    * {@link Misfit} if they cannot be decoded.
    */
   public long forEachValue(PageReader pages, ObjLongConsumer<@Nullable Object> action) {
+    return decode(pages, action, false);
+  }
+
+  private long decode(
+      PageReader pages, ObjLongConsumer<@Nullable Object> action, boolean skipsPlainPages) {
     Consumer<ColumnReader> once =
         reader ->
             action.accept(
@@ -61,7 +66,7 @@ public record ChunkDecoder(
     }
     return decoding(
         () -> {
-          DictionaryTally tally = new DictionaryTally(bounded, column());
+          PageTally tally = new PageTally(bounded, column());
           long rows =
               tally.count(
                   (value, times) -> {
@@ -70,6 +75,7 @@ public record ChunkDecoder(
                     }
                     action.accept(value, times);
                   });
+          rows += skipsPlainPages ? tally.skipPlainPages(check != null) : 0;
           return tally.getTotalValueCount() == 0 ? rows : rows + forEach(tally, once);
         });
   }
@@ -81,7 +87,7 @@ public record ChunkDecoder(
 
   /** Throws {@link Misfit} unless the pages decode to so many rows. */
   public void requireDecodable(PageReader pages, long rows) {
-    requireRows(forEachValue(pages, (_, _) -> {}), rows);
+    requireRows(decode(pages, (_, _) -> {}, check == null || check.equals(ValueCheck.UTF_8)), rows);
   }
 
   /** As {@link #requireDecodable}, and hands over the reader, at each value in turn. */

@@ -32,6 +32,14 @@ public final class ChunkReader implements PageReader {
   private final Pages.Page first;
   private final Iterator<Pages.Page> data;
 
+  /**
+   * Buffers that are used again: one for compressed bytes, and two that data pages take in turn.
+   */
+  private final @Nullable ByteBuffer[] reused = new ByteBuffer[3];
+
+  private boolean reusesPages;
+  private int turn;
+
   /** Refuses to decompress a page to more than {@code maxPageBytes}. */
   public ChunkReader(ByteBuf bytes, ColumnMetaData chunk, Pages pages, long maxPageBytes) {
     this(bytes, chunk, pages, maxPageBytes, ByteBuffer::allocate);
@@ -51,6 +59,12 @@ public final class ChunkReader implements PageReader {
     this.chunk = chunk;
     this.first = pages.all().getFirst();
     this.data = pages.all().stream().filter(page -> page.values() > 0).iterator();
+  }
+
+  /** Saves garbage, for a caller that needs nothing of a page once it has read two more. */
+  public ChunkReader reusingPages() {
+    reusesPages = true;
+    return this;
   }
 
   @Override
@@ -107,14 +121,19 @@ public final class ChunkReader implements PageReader {
   }
 
   private BytesInput decompressed(Pages.Page page, int skipped) {
-    ByteBuffer stored = stored(page.body() + skipped, page.end());
+    int start = page.body() + skipped;
     int length = page.header().getUncompressed_page_size() - skipped;
     if (chunk.getCodec() == CompressionCodec.UNCOMPRESSED) {
-      return BytesInput.from(stored);
+      return BytesInput.from(stored(start, page.end()));
     } else if (length > maxPageBytes) {
       throw new Misfit("it has a page of %d bytes. The limit is %d", length, maxPageBytes);
     }
-    ByteBuffer plain = memory.apply(length);
+    ByteBuffer stored = copy(start, page.end(), size -> reuse(2, size));
+    turn ^= 1;
+    ByteBuffer plain =
+        reusesPages && !page.header().isSetDictionary_page_header()
+            ? reuse(turn, length)
+            : memory.apply(length);
     try {
       Codecs.decompress(chunk.getCodec(), stored, plain);
     } catch (IOException e) {
@@ -123,9 +142,22 @@ public final class ChunkReader implements PageReader {
     return BytesInput.from(plain.flip());
   }
 
+  private ByteBuffer reuse(int slot, int length) {
+    ByteBuffer buffer = reused[slot];
+    if (buffer == null || buffer.capacity() < length) {
+      buffer = memory.apply(length);
+      reused[slot] = buffer;
+    }
+    return buffer.slice(0, length);
+  }
+
   private ByteBuffer stored(int start, int end) {
+    return copy(start, end, memory);
+  }
+
+  private ByteBuffer copy(int start, int end, IntFunction<ByteBuffer> into) {
     Objects.checkFromToIndex(start, end, bytes.writerIndex());
-    ByteBuffer copy = memory.apply(end - start);
+    ByteBuffer copy = into.apply(end - start);
     for (ByteBuffer part : bytes.nioBuffers(start, end - start)) {
       copy.put(part);
     }

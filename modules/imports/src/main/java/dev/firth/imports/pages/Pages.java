@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
 
 /**
@@ -77,12 +78,25 @@ public record Pages(List<Page> all) {
     if (length < 0 || length > rest.readableBytes()) {
       throw new Misfit("column '%s' is corrupt: a page ends outside its row group", column);
     }
+    if (header.getType() != typeByContent(header)) {
+      throw new Misfit("column '%s' is corrupt: a page is not of the type that it names", column);
+    }
     Page page = new Page(header, at, rest.readerIndex());
     if (header.isSetCrc() && header.getCrc() != checksum(rest.nioBuffers(page.body(), length))) {
       throw new Misfit("column '%s' is corrupt: a page does not match its checksum", column);
     }
     rest.skipBytes(length);
     return page;
+  }
+
+  /** Engines go by the type that a page names, and would pass over one that names another. */
+  private static PageType typeByContent(PageHeader header) {
+    if (header.isSetData_page_header()) {
+      return PageType.DATA_PAGE;
+    } else if (header.isSetData_page_header_v2()) {
+      return PageType.DATA_PAGE_V2;
+    }
+    return header.isSetDictionary_page_header() ? PageType.DICTIONARY_PAGE : PageType.INDEX_PAGE;
   }
 
   public long values() {

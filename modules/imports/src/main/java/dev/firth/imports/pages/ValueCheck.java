@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses values that Parquet can store and their type does not have, on which readers differ. */
 public record ValueCheck(String fault, Predicate<Object> fits) {
+  static final ValueCheck UTF_8 = new ValueCheck("a string that is not UTF-8", ValueCheck::isUtf8);
+
   private static final long MICROS_PER_DAY = Duration.ofDays(1).toNanos() / 1_000;
 
   /** For values that are stored as Iceberg specifies. Null if the type has all of them. */
   public static @Nullable ValueCheck of(Type type) {
     return switch (type) {
-      case Types.StringType _ -> new ValueCheck("a string that is not UTF-8", ValueCheck::isUtf8);
+      case Types.StringType _ -> UTF_8;
       case Types.TimeType _ ->
           new ValueCheck("a time that is not within a day", value -> isTime((Long) value));
       case Types.DecimalType decimal -> {

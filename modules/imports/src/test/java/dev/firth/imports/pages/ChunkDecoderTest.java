@@ -140,11 +140,11 @@ class ChunkDecoderTest {
     return new DataPageV1(all, values.length, 0, null, Encoding.RLE, Encoding.RLE, encoding);
   }
 
-  private static BytesInput sized(BytesInput runs) {
+  static BytesInput sized(BytesInput runs) {
     return BytesInput.concat(BytesInput.fromInt((int) runs.size()), runs);
   }
 
-  private static BytesInput runs(int bits, int... numbers) throws IOException {
+  static BytesInput runs(int bits, int... numbers) throws IOException {
     var encoder =
         new RunLengthBitPackingHybridEncoder(bits, 64, 1024, new HeapByteBufferAllocator());
     for (int number : numbers) {

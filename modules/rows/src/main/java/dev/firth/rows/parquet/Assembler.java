@@ -1,163 +1,193 @@
 package dev.firth.rows.parquet;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Puts the columns of a row group together again as rows. It undoes {@link Shredder}. */
-final class Assembler {
-  /** A column, and how far its levels and values have been used. */
-  private static final class Input {
-    final DecodedColumn column;
-    final byte[] defs;
-    int level;
-    int at;
+public final class Assembler {
+  /** A field of the rows, and where the file has it. */
+  public static final class Node {
+    private final Field field;
+    private final ColumnCursor first;
+    private final ColumnCursor[] inputs;
+    private final @Nullable Node[] children;
+    private final int def;
+    private final int rep;
 
-    Input(DecodedColumn column) {
-      this.column = column;
-      this.defs = column.defs.array();
+    /** The definition level that its parent's presence implies. */
+    private int least;
+
+    /**
+     * Levels are the file's, whose fields may be optional where the rows' are not.
+     *
+     * @param inputs the columns under it, of which any tells whether it is present
+     * @param children one for each of the field's, and null for a struct's that the file lacks
+     * @param def the definition level at which it is
+     * @param rep the repetition level of a collection's later items
+     */
+    public Node(
+        Field field,
+        List<? extends ColumnCursor> inputs,
+        @Nullable Node[] children,
+        int def,
+        int rep) {
+      this.field = field;
+      this.first = inputs.getFirst();
+      this.inputs = inputs.toArray(ColumnCursor[]::new);
+      this.children = children;
+      this.def = def;
+      this.rep = rep;
+      for (Node child : children) {
+        if (child != null) {
+          child.least = field.kind == Kind.STRUCT ? def : def + 1;
+        }
+      }
     }
   }
 
-  /**
-   * A field of the rows.
-   *
-   * @param inputs the columns under it, of which any tells whether it is present
-   * @param def the definition level at which it is
-   * @param rep the repetition level of a collection's later items
-   */
-  private record Node(
-      Field field, Input first, Input[] inputs, Node[] children, int def, int rep) {}
+  /** The columns of a nested field give it different shapes, so the file is corrupt. */
+  public static final class ColumnsDisagree extends IllegalArgumentException {
+    private static final long serialVersionUID = 1L;
+
+    ColumnsDisagree(Field field) {
+      super("column '" + field.path + "' is corrupt: it is not nested as its neighbours are");
+    }
+  }
 
   private final Node row;
 
+  public Assembler(Node row) {
+    this.row = row;
+  }
+
   /** The columns are those of the row's leaves, in order. */
-  Assembler(Field row, List<DecodedColumn> columns) {
-    this.row = plan(row, columns.stream().map(Input::new).toArray(Input[]::new), 0, 0);
+  Assembler(Field row, List<? extends ColumnCursor> columns) {
+    this(plan(row, columns, 0, 0));
   }
 
   /** Writes the next row in the row format. */
-  void writeRow(Bytes out) {
-    struct(row, out);
+  public void writeRow(Bytes out) {
+    struct(row, 0, out);
   }
 
-  void skipRows(int rows) {
-    for (Input input : row.inputs) {
-      int end = input.column.endOfRows(input.level, rows);
-      input.at = input.column.endOfValues(input.at, input.level, end);
-      input.level = end;
-    }
-  }
-
-  void requireAllUsed() {
-    for (Input input : row.inputs) {
-      input.column.requireEnd(input.level, input.at);
-    }
-  }
-
-  private static void struct(Node struct, Bytes out) {
+  private static void struct(Node struct, int rep, Bytes out) {
     int bitmap = out.putZeros(RowBytes.bitmapBytes(struct.children.length));
     for (int i = 0; i < struct.children.length; i++) {
-      if (value(struct.children[i], out)) {
+      Node child = struct.children[i];
+      if (child != null && value(child, rep, out)) {
         out.setBit(bitmap, i);
       }
     }
   }
 
-  /** Tells whether it was present. */
-  private static boolean value(Node node, Bytes out) {
-    Input first = node.first;
-    if (first.defs[first.level] < node.def) {
-      skipLevel(node);
+  /** Tells whether it was present. Each of its columns must start it at this repetition level. */
+  private static boolean value(Node node, int rep, Bytes out) {
+    ColumnCursor first = node.first;
+    if (first.definition() < node.def) {
+      if (first.definition() < node.least) {
+        throw new ColumnsDisagree(node.field);
+      }
+      skipLevel(node, rep);
       return false;
     }
     switch (node.field.kind) {
-      case STRUCT -> struct(node, out);
-      case LIST, MAP -> collection(node, out);
-      default -> primitive(node.field, first, out);
+      case STRUCT -> struct(node, rep, out);
+      case LIST, MAP -> collection(node, rep, out);
+      default -> primitive(node.field, first, rep, out);
     }
     return true;
   }
 
-  private static void collection(Node collection, Bytes out) {
+  private static void collection(Node collection, int rep, Bytes out) {
     int count = countItems(collection);
     out.putVarint(count);
     if (count == 0) {
-      skipLevel(collection);
+      skipLevel(collection, rep);
     }
-    for (Node item : collection.children) {
+    for (Node child : collection.children) {
+      Node item = requireNonNull(child);
       int bitmap = out.putZeros(item.field.required ? 0 : RowBytes.bitmapBytes(count));
       for (int i = 0; i < count; i++) {
-        if (value(item, out) && !item.field.required) {
+        boolean present = value(item, i == 0 ? rep : collection.rep, out);
+        if (present && !item.field.required) {
           out.setBit(bitmap, i);
+        } else if (!present && item.field.required) {
+          throw new BadValue(item.field, "a value is required");
         }
       }
     }
   }
 
   private static int countItems(Node collection) {
-    Input first = collection.first;
-    if (first.defs[first.level] == collection.def) {
+    ColumnCursor first = collection.first;
+    if (first.definition() == collection.def) {
       return 0;
     }
-    Bytes reps = first.column.reps;
     int count = 1;
-    for (int i = first.level + 1; i < reps.size() && reps.array()[i] >= collection.rep; i++) {
-      count += reps.array()[i] == collection.rep ? 1 : 0;
+    for (int ahead = 1, rep; (rep = first.repetition(ahead)) >= collection.rep; ahead++) {
+      count += rep == collection.rep ? 1 : 0;
     }
     return count;
   }
 
-  private static void primitive(Field field, Input input, Bytes out) {
-    Bytes values = input.column.values;
-    input.level++;
+  private static void primitive(Field field, ColumnCursor input, int rep, Bytes out) {
+    input.loadValue();
+    Bytes values = input.values;
+    input.takeLevel(field, rep);
     if (field.kind == Kind.DECIMAL) {
-      decimal(input, out);
+      decimal(field, input, out);
     } else if (field.width > 0) {
       out.put(values, input.at, field.width);
       input.at += field.width;
     } else {
       int length = values.getInt(input.at);
       out.putVarint(length);
-      out.put(values, input.at + Integer.BYTES, input.column.within(length, values.size()));
+      out.put(values, input.at + Integer.BYTES, Objects.checkIndex(length, values.size()));
       input.at += Integer.BYTES + length;
     }
   }
 
-  private static void decimal(Input input, Bytes out) {
-    Leaf leaf = input.column.leaf;
-    byte[] values = input.column.values.array();
-    boolean bigEndian = leaf.physical() == Leaf.Physical.FIXED_LEN_BYTE_ARRAY;
+  private static void decimal(Field field, ColumnCursor input, Bytes out) {
+    byte[] values = input.values.array();
     byte highest = 0;
-    for (int i = 0; i < leaf.width(); i++) {
-      highest = values[input.at + (bigEndian ? leaf.width() - 1 - i : i)];
+    for (int i = 0; i < input.width; i++) {
+      highest = values[input.at + (input.bigEndian ? input.width - 1 - i : i)];
       out.putByte(highest);
     }
-    out.fill(highest < 0 ? -1 : 0, leaf.field().width - leaf.width());
-    input.at += leaf.width();
+    out.fill(highest < 0 ? -1 : 0, field.width - input.width);
+    input.at += input.width;
   }
 
   /** A null or an empty collection takes one level of each column under it. */
-  private static void skipLevel(Node node) {
-    for (Input input : node.inputs) {
-      input.level++;
+  private static void skipLevel(Node node, int rep) {
+    int def = node.first.definition();
+    for (ColumnCursor input : node.inputs) {
+      if (input.definition() != def) {
+        throw new ColumnsDisagree(node.field);
+      }
+      input.takeLevel(node.field, rep);
     }
   }
 
-  private static Node plan(Field field, Input[] inputs, int rep, int above) {
+  private static Node plan(Field field, List<? extends ColumnCursor> inputs, int rep, int above) {
     int def = field.required ? above : above + 1;
     int repeated = field.kind == Kind.STRUCT ? 0 : 1;
     Node[] children = new Node[field.children.length];
     int first = 0;
     for (int i = 0; i < children.length; i++) {
       Field child = field.children[i];
-      Input[] own = Arrays.copyOfRange(inputs, first, first + child.leaves);
+      var own = inputs.subList(first, first + child.leaves);
       children[i] = plan(child, own, rep + repeated, def + repeated);
       first += child.leaves;
     }
-    return new Node(field, inputs[0], inputs, children, def, rep + repeated);
+    return new Node(field, inputs, children, def, rep + repeated);
   }
 }

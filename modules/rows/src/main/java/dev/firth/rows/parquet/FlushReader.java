@@ -171,10 +171,10 @@ public final class FlushReader {
     private void decode(StoredGroup group, Fetched fetched, Workspace workspace) {
       Bytes buckets = positions(group, bucketColumn, fetched, workspace);
       Bytes offsets = positions(group, offsetColumn, fetched, workspace);
-      List<DecodedColumn> columns = new ArrayList<>();
+      List<DecodedCursor> columns = new ArrayList<>();
       for (int i = 0; i < leaves.size(); i++) {
         if (i != bucketColumn && i != offsetColumn) {
-          columns.add(column(group, i, fetched, workspace));
+          columns.add(new DecodedCursor(column(group, i, fetched, workspace)));
         }
       }
       Assembler assembler = new Assembler(written, columns);
@@ -187,14 +187,20 @@ public final class FlushReader {
           continue;
         }
         if (skipped > 0) {
-          assembler.skipRows(skipped);
+          skipRows(columns, skipped);
           skipped = 0;
         }
         assembler.writeRow(rows.output());
         rows.endRow(offsets.getLong(Long.BYTES * row));
       }
-      assembler.skipRows(skipped);
-      assembler.requireAllUsed();
+      skipRows(columns, skipped);
+      columns.forEach(DecodedCursor::requireAllUsed);
+    }
+  }
+
+  private static void skipRows(List<DecodedCursor> columns, int rows) {
+    for (DecodedCursor column : columns) {
+      column.skipRows(rows);
     }
   }
 
