@@ -1,7 +1,9 @@
 """`firth scan` gives the right rows, or fails. Options mean what they say."""
 
+import base64
 import json
 import math
+import random
 import subprocess
 import uuid
 from pathlib import Path
@@ -143,3 +145,21 @@ def test_a_property_that_has_an_option_too(cluster: DevCluster, table: str) -> N
 def test_wrong_arguments_exit_with_2(cluster: DevCluster, odd: str, arguments: str) -> None:
     done = run(cluster, *arguments.split())
     assert (done.returncode, done.stdout) == (2, ""), done.stderr
+
+
+def test_a_large_file_is_read_in_pieces_and_printed_in_order(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    """One row group is larger than a piece, and the others are much smaller."""
+    draw = random.Random(1)
+    frames = [draw.randbytes(200_000 if 1000 <= n < 1070 else 4000) for n in range(3000)]
+    file = tmp_path / "rows.parquet"
+    pq.write_table(pa.table({"n": range(3000), "frame": frames}), file, row_group_size=100)
+    cluster.firth("import", table, str(file), "--parts=1")
+
+    done = run(cluster, "scan", table, "--json", "--limit=2990")
+
+    assert (done.returncode, done.stderr) == (0, "")
+    found = [base64.b64decode(json.loads(line)["frame"]) for line in done.stdout.splitlines()]
+    assert list(map(hash, found)) == list(map(hash, frames[:2990]))
+    assert run(cluster, "scan", table, "--count", "--where=n>=7").stdout == "2993\n"

@@ -1,18 +1,21 @@
 package dev.firth.cli;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import dev.firth.cli.table.CatalogTable;
-import dev.firth.cli.table.JsonValues;
 import dev.firth.cli.table.TableAtVersion;
 import dev.firth.cli.table.TableRows;
 import dev.firth.client.FirthClient;
 import dev.firth.rows.StreamLayout;
-import dev.firth.runtime.Json;
 import dev.firth.tables.Conditions;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,7 +128,8 @@ final class ScanCommand implements Callable<Integer> {
         throw new IllegalArgumentException("There is no column '" + column + "' among " + all);
       }
     }
-    List<String> columns = selected.isEmpty() ? usualColumns(whole) : selected;
+    List<String> columns =
+        selected.isEmpty() ? usualColumns(whole) : selected.stream().distinct().toList();
     Conditions where = new Conditions(whole.schema(), conditions);
     if (count) {
       long rows = new TableRows(whole.select(all.getFirst()), where).count();
@@ -150,31 +154,53 @@ final class ScanCommand implements Callable<Integer> {
     PrintStream out = System.out;
     AtomicLong left = new AtomicLong(limit == null ? Long.MAX_VALUE : limit);
     rows.read(
-        row -> {
-          if (left.getAndDecrement() <= 0) {
-            return false;
+        columns,
+        lines -> {
+          int end = limit == null ? lines.length : 0;
+          while (end < lines.length && left.get() > 0) {
+            if (lines[end++] == '\n') {
+              left.decrementAndGet();
+            }
           }
-          out.writeBytes(Json.write(JsonValues.of(row, columns)));
-          out.write('\n');
-          return !out.checkError();
+          out.write(lines, 0, end);
+          return left.get() > 0 && !out.checkError();
         });
   }
 
   private void printColumns(TableRows rows, List<String> columns) {
     long most = limit == null ? SCREEN_ROWS : limit;
     List<List<?>> found = new ArrayList<>();
+    StreamReadConstraints any =
+        StreamReadConstraints.builder()
+            .maxStringLength(Integer.MAX_VALUE)
+            .maxNameLength(Integer.MAX_VALUE)
+            .build();
+    ObjectReader parser =
+        new ObjectMapper(JsonFactory.builder().streamReadConstraints(any).build())
+            .readerFor(JsonNode.class);
     rows.read(
-        row -> {
-          found.add(JsonValues.of(row, columns).valueStream().map(ScanCommand::cell).toList());
+        columns,
+        lines -> {
+          for (JsonNode row : parse(parser, lines)) {
+            found.add(row.valueStream().map(ScanCommand::cell).toList());
+          }
           return found.size() <= most;
         });
     boolean more = found.size() > most;
-    List<List<?>> shown = more ? found.subList(0, found.size() - 1) : found;
+    List<List<?>> shown = more ? found.subList(0, (int) most) : found;
     String footer =
         more
             ? "(the first " + most + " rows; see --limit and --json)"
             : "(" + shown.size() + (shown.size() == 1 ? " row)" : " rows)");
     output.print(shown, () -> Columns.align(columns, shown) + footer);
+  }
+
+  private static List<JsonNode> parse(ObjectReader parser, byte[] lines) {
+    try {
+      return parser.<JsonNode>readValues(lines).readAll();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static String cell(JsonNode value) {

@@ -2,11 +2,16 @@ package dev.firth.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.firth.client.Catalog;
 import dev.firth.local.Ports;
 import dev.firth.node.Rehearsal;
+import dev.firth.rows.RowSchema;
+import dev.firth.rows.TextRows;
 import dev.firth.server.net.BlockPool;
 import dev.firth.standin.StandIn;
 import dev.firth.standin.StandInSettings;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -19,6 +24,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 
 /**
  * Runs a store, a node and the common commands in one process, while bin/class-archive has the JVM
@@ -47,14 +55,23 @@ final class TrainingRun {
     Path scratch = Path.of(args[0]);
     String csv = Files.writeString(scratch.resolve("rows.csv"), CSV).toString();
     String json = Files.writeString(scratch.resolve("rows.jsonl"), JSON).toString();
+    String parquet = Files.write(scratch.resolve("rows.parquet"), parquet()).toString();
     URI node = serve(scratch.resolve("store"));
     String url = "--url=" + node;
     run("table", "create", "a.streamed", COLUMNS, "--key=robot", "--partition-by=day(ts)", url);
-    run("write", "a.streamed", csv, json, url);
-    run("import", "a.imported", csv, json, url);
+    run("write", "a.streamed", csv, json, parquet, url);
+    run("import", "a.imported", csv, json, parquet, url);
+    run("scan", "a.imported", "--where=x>1", url);
     run("status", url);
     // The node drains as the process ends, and so flushes and commits.
     System.exit(0);
+  }
+
+  private static byte[] parquet() {
+    Schema schema = SchemaParser.fromJson(Catalog.schemaOf(COLUMNS));
+    TextRows rows = new TextRows(RowSchema.unkeyed(schema, PartitionSpec.unpartitioned()));
+    rows.addCells(List.of("robot", "x"), List.of("r3", "3.5"), 1);
+    return ByteBufUtil.getBytes(rows.encode(UnpooledByteBufAllocator.DEFAULT).getFirst().bytes());
   }
 
   private static URI serve(Path folder) throws IOException, InterruptedException {

@@ -1,6 +1,5 @@
 package dev.firth.rows;
 
-import static java.time.format.DateTimeFormatter.ISO_DATE_TIME;
 import static java.time.format.DateTimeFormatter.ISO_TIME;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.io.SerializedString;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.RowBytes;
 import java.io.ByteArrayOutputStream;
@@ -18,8 +18,10 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.IdentityHashMap;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.DateTimeUtil;
 
@@ -38,6 +40,8 @@ public final class JsonRowWriter {
   private final Field row;
   private final Set<String> omitted;
   private final JsonGenerator json;
+  private final IdentityHashMap<Field, SerializedString[]> quotedNames = new IdentityHashMap<>(2);
+  private final TimestampText timestamps = new TimestampText();
 
   /**
    * After each call, the stream has all that was written.
@@ -86,6 +90,7 @@ public final class JsonRowWriter {
 
   private int writeFields(Field struct, Set<String> leftOut, ByteBuffer rows, int bitmap)
       throws IOException {
+    SerializedString[] names = quotedNames.computeIfAbsent(struct, JsonRowWriter::namesIn);
     int at = bitmap + RowBytes.bitmapBytes(struct.children.length);
     for (int i = 0; i < struct.children.length; i++) {
       Field child = struct.children[i];
@@ -93,11 +98,17 @@ public final class JsonRowWriter {
       if (leftOut.contains(child.name)) {
         at = present ? RowBytes.skip(child, rows, at) : at;
       } else {
-        json.writeFieldName(child.name);
+        json.writeFieldName(names[i]);
         at = writeOrNull(child, present, rows, at);
       }
     }
     return at;
+  }
+
+  private static SerializedString[] namesIn(Field struct) {
+    return Stream.of(struct.children)
+        .map(child -> new SerializedString(child.name))
+        .toArray(SerializedString[]::new);
   }
 
   private int writeOrNull(Field field, boolean present, ByteBuffer rows, int at)
@@ -145,9 +156,10 @@ public final class JsonRowWriter {
       case DATE -> json.writeString(DateTimeUtil.dateFromDays(rows.getInt(at)).toString());
       case TIME -> json.writeString(ISO_TIME.format(DateTimeUtil.timeFromMicros(rows.getLong(at))));
       case TIMESTAMP -> {
-        String local = ISO_DATE_TIME.format(DateTimeUtil.timestampFromMicros(rows.getLong(at)));
-        json.writeString(
-            ((Types.TimestampType) field.type).shouldAdjustToUTC() ? local + "Z" : local);
+        int length =
+            timestamps.print(
+                rows.getLong(at), ((Types.TimestampType) field.type).shouldAdjustToUTC());
+        json.writeRawUTF8String(timestamps.ascii, 0, length);
       }
       case DECIMAL ->
           json.writeString(((BigDecimal) RowBytes.value(field, rows, at)).toPlainString());

@@ -79,11 +79,12 @@ public final class Conditions {
 
   /** True of a row of this schema of which every condition is. */
   public Predicate<StructLike> matcher(Schema schema) {
-    Evaluator rough = new Evaluator(schema.asStruct(), filter);
-    return row ->
-        rough.eval(row)
-            && comparisons.stream()
-                .allMatch(one -> one.holds(schema.accessorForField(one.fieldId()).get(row)));
+    Predicate<StructLike> all = new Evaluator(schema.asStruct(), filter)::eval;
+    for (Comparison one : comparisons) {
+      var column = schema.accessorForField(one.fieldId());
+      all = all.and(row -> one.holds(column.get(row)));
+    }
+    return all;
   }
 
   /** The column, or a failure that lists those that there are. */

@@ -2,7 +2,6 @@ package dev.firth.cli.table;
 
 import dev.firth.tables.Conditions;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Gatherers;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
@@ -22,7 +20,6 @@ import org.apache.iceberg.data.InternalRecordWrapper;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.data.parquet.GenericParquetReaders;
 import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -32,12 +29,22 @@ import org.apache.iceberg.util.PartitionUtil;
 
 /** Reads a scan's rows with Iceberg's own reader, oldest file first. */
 public final class TableRows {
-  /** Files up to this size are fetched whole and ahead of time, which hides the store's latency. */
-  private static final long SMALL_FILE_BYTES = 8 << 20;
+  /** A piece's row groups reach past its ends, and should still fit one block. */
+  private static final long PIECE_BYTES = BlockFile.BLOCK_BYTES * 3 / 4;
 
-  private static final int FILES_AHEAD = 16;
+  private static final int LINES_BYTES = 64 << 10;
 
-  private record Opened(FileScanTask task, InputFile file) {}
+  /** The row groups of a file whose middles lie in a range. */
+  private record Piece(FileScanTask task, long start, long length) {
+    /** The last range has no end, so a wrong size in a footer can hide no row group. */
+    long reach() {
+      return start + length < task.file().fileSizeInBytes() ? length : Long.MAX_VALUE - start;
+    }
+  }
+
+  private interface RowAction {
+    void accept(Record row) throws InterruptedException;
+  }
 
   private final TableScan scan;
   private final Conditions conditions;
@@ -49,9 +56,10 @@ public final class TableRows {
     io = scan.table().io();
   }
 
-  /** Offers each row that matches, with at least the selected columns, until one is declined. */
-  public void read(Predicate<Record> wantsMore) {
-    read(plan(), wantsMore);
+  /** Offers the rows that match as whole lines of JSON, some at a time, until they are declined. */
+  public void read(List<String> columns, Predicate<byte[]> wantsMore) {
+    ReadAhead.run(
+        pieces(plan()), Piece::length, (piece, sink) -> print(piece, columns, sink), wantsMore);
   }
 
   /** It asks the manifests, since the totals that an engine puts in a summary may be wrong. */
@@ -66,7 +74,11 @@ public final class TableRows {
         toRead.add(task);
       }
     }
-    read(toRead, _ -> rows.incrementAndGet() > 0);
+    ReadAhead.run(
+        pieces(toRead),
+        Piece::length,
+        (piece, _) -> rows.addAndGet(forEach(piece, _ -> {})),
+        _ -> true);
     return rows.get();
   }
 
@@ -80,54 +92,67 @@ public final class TableRows {
     return tasks;
   }
 
-  private void read(List<FileScanTask> tasks, Predicate<Record> wantsMore) {
-    var _ =
-        tasks.stream()
-            .sorted(Comparator.comparing(task -> task.file().dataSequenceNumber()))
-            .gather(Gatherers.mapConcurrent(FILES_AHEAD, this::open))
-            .allMatch(opened -> read(opened, wantsMore));
+  private static List<Piece> pieces(List<FileScanTask> tasks) {
+    tasks.sort(Comparator.comparing(task -> task.file().dataSequenceNumber()));
+    List<Piece> pieces = new ArrayList<>();
+    for (FileScanTask task : tasks) {
+      long size = task.file().fileSizeInBytes();
+      // Deleted rows are found by counting from the file's first.
+      long step = task.deletes().isEmpty() && size > BlockFile.BLOCK_BYTES ? PIECE_BYTES : size;
+      long start = 0;
+      do {
+        pieces.add(new Piece(task, start, step));
+        start += step;
+      } while (start < size);
+    }
+    return pieces;
   }
 
-  private Opened open(FileScanTask task) {
-    InputFile file = io.newInputFile(task.file());
-    if (task.file().fileSizeInBytes() > SMALL_FILE_BYTES) {
-      return new Opened(task, file);
-    }
-    try (InputStream in = file.newStream()) {
-      return new Opened(task, new InMemoryInputFile(file.location(), in.readAllBytes()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private void print(Piece piece, List<String> columns, ReadAhead.Sink sink)
+      throws InterruptedException {
+    JsonLines lines = new JsonLines(scan.schema(), columns);
+    forEach(
+        piece,
+        row -> {
+          lines.add(row);
+          if (lines.bytes() >= LINES_BYTES) {
+            sink.add(lines.take());
+          }
+        });
+    sink.add(lines.take());
   }
 
-  private boolean read(Opened opened, Predicate<Record> wantsMore) {
+  /** Hands over each row that matches, and returns how many do. */
+  private long forEach(Piece piece, RowAction action) throws InterruptedException {
     Schema schema = scan.schema();
+    InputFile file = new BlockFile(io.newInputFile(piece.task().file()));
     LongPredicate deleted =
-        new DeletedRows(scan.table()).in(opened.task(), keys -> rows(opened, keys));
+        new DeletedRows(scan.table()).in(piece.task(), keys -> rows(piece, file, keys));
     Predicate<StructLike> matches = conditions.matcher(schema);
     InternalRecordWrapper comparable = new InternalRecordWrapper(schema.asStruct());
-    try (CloseableIterable<Record> rows = rows(opened, schema)) {
+    try (CloseableIterable<Record> rows = rows(piece, file, schema)) {
       long position = 0;
+      long count = 0;
       for (Record row : rows) {
-        if (!deleted.test(position++)
-            && matches.test(comparable.wrap(row))
-            && !wantsMore.test(row)) {
-          return false;
+        if (!deleted.test(position++) && matches.test(comparable.wrap(row))) {
+          action.accept(row);
+          count++;
         }
       }
-      return true;
+      return count;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Every row of the file, in order. */
-  private CloseableIterable<Record> rows(Opened opened, Schema schema) {
+  /** Every row of the piece, in order. */
+  private CloseableIterable<Record> rows(Piece piece, InputFile input, Schema schema) {
     // A file that an engine has added may leave its identity partition's column out.
     Map<Integer, ?> constants =
-        PartitionUtil.constantsMap(opened.task(), IdentityPartitionConverters::convertConstant);
+        PartitionUtil.constantsMap(piece.task(), IdentityPartitionConverters::convertConstant);
     Parquet.ReadBuilder reader =
-        Parquet.read(opened.file())
+        Parquet.read(input)
+            .split(piece.start(), piece.reach())
             .project(schema)
             .createReaderFunc(file -> GenericParquetReaders.buildReader(schema, file, constants));
     // Imported files need not have field IDs.
