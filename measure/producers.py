@@ -57,8 +57,8 @@ def totals_of(cluster: DevCluster, uri: str, values: str) -> Any:
     """By bucket, a file's rows, and its sum of (offset + 1) * time as the producers keep it."""
     source = "ts" if values == "json" else "_value"
     with cluster.filesystem().open_input_file(uri.removeprefix("s3://")) as file:
-        parquet = pq.ParquetFile(file, pre_buffer=True)
-        rows = parquet.read(["_bucket", "_offset", source], use_threads=False)
+        parquet = pq.ParquetFile(pa.BufferReader(file.read_buffer()))
+    rows = parquet.read(["_bucket", "_offset", source], use_threads=False)
     if values == "json":
         times = rows[source].cast(pa.int64()).to_numpy()
     else:
