@@ -53,10 +53,10 @@ def start_load(cluster: DevCluster, options: argparse.Namespace, times: list[flo
     return subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
 
 
-def totals_of(cluster: DevCluster, uri: str, values: str) -> Any:
+def totals_of(store: Any, uri: str, values: str) -> Any:
     """By bucket, a file's rows, and its sum of (offset + 1) * time as the producers keep it."""
     source = "ts" if values == "json" else "_value"
-    with cluster.filesystem().open_input_file(uri.removeprefix("s3://")) as file:
+    with store.open_input_file(uri.removeprefix("s3://")) as file:
         parquet = pq.ParquetFile(pa.BufferReader(file.read_buffer()))
     rows = parquet.read(["_bucket", "_offset", source], use_threads=False)
     if values == "json":
@@ -77,8 +77,9 @@ def matches(cluster: DevCluster, sent: dict[str, Any], values: str) -> bool:
         return table if rows >= sum(sent["records"]) else None
 
     files = [task.file.file_path for task in eventually(complete, "the rows").scan().plan_files()]
+    store = cluster.filesystem()
     with ThreadPoolExecutor(8) as pool:
-        totals: Any = sum(pool.map(lambda uri: totals_of(cluster, uri, values), files))
+        totals: Any = sum(pool.map(lambda uri: totals_of(store, uri, values), files))
     return bool(totals.tolist() == [sent["records"], sent["checksums"]])
 
 

@@ -24,7 +24,7 @@ final class Codecs {
 
   /** Returns how many bytes a block expands to. */
   private interface BlockAction {
-    int apply(int from, int length, long expandedSoFar) throws IOException;
+    int apply(byte[] in, int from, int length, long expandedSoFar) throws IOException;
   }
 
   private Codecs() {}
@@ -55,18 +55,17 @@ final class Codecs {
 
   /** Snappy's own stream allocates whatever a block announces, so the sizes are added up first. */
   private static byte[] expandSnappy(ByteBuffer compressed, int limit, LongConsumer reserve) {
-    byte[] in = compressed.array();
     try {
       long size =
           forEachBlock(
-              compressed, (from, length, _) -> Snappy.uncompressedLength(in, from, length));
+              compressed, (in, from, length, _) -> Snappy.uncompressedLength(in, from, length));
       if (size > limit) {
         throw Decompressor.tooLarge("snappy", limit);
       }
       reserve.accept(size);
       byte[] out = new byte[(int) size];
       forEachBlock(
-          compressed, (from, length, at) -> Snappy.uncompress(in, from, length, out, (int) at));
+          compressed, (in, from, length, at) -> Snappy.uncompress(in, from, length, out, (int) at));
       return out;
     } catch (IOException | BufferUnderflowException e) {
       throw Decompressor.damaged("snappy", e);
@@ -87,7 +86,7 @@ final class Codecs {
         throw new IOException("a block is cut short");
       }
       int from = in.arrayOffset() + in.position();
-      expanded += Integer.toUnsignedLong(action.apply(from, length, expanded));
+      expanded += Integer.toUnsignedLong(action.apply(in.array(), from, length, expanded));
       in.position(in.position() + length);
     }
     return expanded;
