@@ -38,6 +38,7 @@ public final class KafkaCluster implements AutoCloseable {
   private final List<Integer> ports = new ArrayList<>();
   private final @Nullable Tokens tokens;
   private final @Nullable Tls tls;
+  private final boolean oneAddress;
   private final Path authority;
   private final SSLContext trust;
   private final HttpClient http;
@@ -48,6 +49,17 @@ public final class KafkaCluster implements AutoCloseable {
 
   /** With tokens, the nodes also use TLS. */
   public KafkaCluster(int nodes, @Nullable Tokens tokens, int maxConnections) throws Exception {
+    this(nodes, tokens, maxConnections, false);
+  }
+
+  /** Nodes that all give Kafka clients the first one's address. */
+  public static KafkaCluster behindOneAddress(int nodes) throws Exception {
+    return new KafkaCluster(nodes, null, 1_000, true);
+  }
+
+  private KafkaCluster(int nodes, @Nullable Tokens tokens, int maxConnections, boolean oneAddress)
+      throws Exception {
+    this.oneAddress = oneAddress;
     this.tokens = tokens;
     X509Bundle self =
         new CertificateBuilder()
@@ -154,7 +166,7 @@ public final class KafkaCluster implements AutoCloseable {
             "node-" + node,
             url(node),
             "",
-            "127.0.0.1:" + kafkaPort(node),
+            "127.0.0.1:" + kafkaPort(oneAddress ? 0 : node),
             128 << 20,
             16 << 20,
             16 << 20,

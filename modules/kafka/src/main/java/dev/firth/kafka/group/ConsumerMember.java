@@ -3,6 +3,7 @@ package dev.firth.kafka.group;
 import static java.util.Objects.requireNonNullElse;
 import static org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH;
 
+import dev.firth.kafka.metadata.TopicIds;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -200,7 +201,7 @@ final class ConsumerMember {
           .topicPartitions()
           .add(
               new ConsumerGroupHeartbeatResponseData.TopicPartitions()
-                  .setTopicId(TopicIds.id(table.getKey()))
+                  .setTopicId(TopicIds.of(table.getKey()))
                   .setPartitions(table.getValue()));
     }
     return assignment;
@@ -228,7 +229,7 @@ final class ConsumerMember {
             .topicPartitions()
             .add(
                 new ConsumerGroupDescribeResponseData.TopicPartitions()
-                    .setTopicId(TopicIds.id(table.getKey()))
+                    .setTopicId(TopicIds.of(table.getKey()))
                     .setTopicName(name)
                     .setPartitions(table.getValue()));
       }

@@ -5,6 +5,7 @@ import static org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest.JOI
 import static org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest.LEAVE_GROUP_MEMBER_EPOCH;
 import static org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH;
 
+import dev.firth.kafka.metadata.TopicIds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -345,7 +346,9 @@ final class ConsumerMembership implements Membership {
       return null;
     }
     Map<UUID, List<Integer>> byTable = new TreeMap<>();
-    request.topicPartitions().forEach(t -> byTable.put(TopicIds.uuid(t.topicId()), t.partitions()));
+    request
+        .topicPartitions()
+        .forEach(t -> byTable.put(TopicIds.tableOf(t.topicId()), t.partitions()));
     return Partition.of(byTable);
   }
 }

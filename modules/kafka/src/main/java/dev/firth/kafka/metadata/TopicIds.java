@@ -39,6 +39,10 @@ public final class TopicIds {
     return new Uuid(uuid.getMostSignificantBits(), uuid.getLeastSignificantBits());
   }
 
+  public static UUID tableOf(Uuid id) {
+    return new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits());
+  }
+
   /** Notes which table has a name now, and returns its ID. */
   Uuid learn(TableRef table) {
     Uuid id = of(table.uuid());

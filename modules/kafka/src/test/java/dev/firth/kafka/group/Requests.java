@@ -1,5 +1,6 @@
 package dev.firth.kafka.group;
 
+import dev.firth.kafka.metadata.TopicIds;
 import dev.firth.runtime.api.Access;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -146,7 +147,7 @@ final class Requests {
       String member, int epoch, UUID table, List<Integer> owned) {
     var partitions =
         new ConsumerGroupHeartbeatRequestData.TopicPartitions()
-            .setTopicId(TopicIds.id(table))
+            .setTopicId(TopicIds.of(table))
             .setPartitions(owned);
     return beat(member, epoch)
         .setRebalanceTimeoutMs(REBALANCE_MS)

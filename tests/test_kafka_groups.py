@@ -1,0 +1,166 @@
+"""librdkafka's consumers in groups, in Python and as kcat."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import confluent_kafka as kafka
+import pytest
+from confluent_kafka.admin import AdminClient
+from test_kafka_consumers import QUICK_FAILOVER, create, write
+
+from dev_cluster import DevCluster, Node, dev_cluster, eventually
+
+KINDS: dict[str, dict[str, object]] = {
+    "eager": {"heartbeat.interval.ms": 200},
+    "cooperative": {
+        "heartbeat.interval.ms": 200,
+        "partition.assignment.strategy": "cooperative-sticky",
+    },
+    "consumer": {"group.protocol": "consumer"},
+}
+
+
+def connection(cluster: DevCluster) -> dict[str, Any]:
+    servers = ",".join(node.kafka for node in cluster.nodes)
+    return {"bootstrap.servers": servers, "enable.metrics.push": False, **QUICK_FAILOVER}
+
+
+class Member:
+    def __init__(self, consumer: Any, table: str) -> None:
+        self.consumer = consumer
+        self.numbers: list[int] = []
+        self.assignments = 0
+        self.ends_reached = 0
+        consumer.subscribe([table], on_assign=self._on_assign)
+
+    def _on_assign(self, *_: object) -> None:
+        self.assignments += 1
+
+    def poll(self) -> None:
+        for record in self.consumer.consume(1000, 0.01):
+            if record.error() is None:
+                self.numbers.append(json.loads(record.value())["n"])
+            else:
+                assert record.error().code() == kafka.KafkaError._PARTITION_EOF
+                self.ends_reached += 1
+
+    def commit(self) -> None:
+        """Tries until a coordinator has taken the positions."""
+        positions = self.consumer.position(self.consumer.assignment())
+
+        def taken() -> object:
+            with contextlib.suppress(kafka.KafkaException):
+                return self.consumer.commit(offsets=positions, asynchronous=False)
+            return None
+
+        eventually(taken, "a commit", 120)
+
+
+@contextlib.contextmanager
+def member(cluster: DevCluster, table: str, kind: str, **more: object) -> Iterator[Member]:
+    settings = {
+        "group.id": table,
+        "enable.auto.commit": False,
+        "enable.partition.eof": True,
+        "auto.offset.reset": "earliest",
+        "topic.metadata.refresh.interval.ms": 1000,
+    } | {name.replace("_", "."): value for name, value in more.items()}
+    with contextlib.closing(kafka.Consumer(connection(cluster) | KINDS[kind] | settings)) as one:
+        yield Member(one, table)
+
+
+def poll_until(done: Callable[[], object], what: str, *members: Member) -> None:
+    def poll() -> object:
+        for each in members:
+            each.poll()
+        return done() or None
+
+    eventually(poll, what, 120)
+
+
+def read_up_to(end: int, *members: Member) -> None:
+    poll_until(lambda: sum(len(x.numbers) for x in members) >= end, f"{end} records", *members)
+    assert sorted(n for each in members for n in each.numbers) == list(range(end))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_members_share_a_table_and_read_each_row_once(
+    cluster: DevCluster, table: str, kind: str
+) -> None:
+    create(cluster, table, 4)
+    write(cluster, table, range(100))
+    with member(cluster, table, kind) as first:
+        read_up_to(100, first)
+        first.commit()
+        with member(cluster, table, kind) as second:
+            both = first, second
+            poll_until(
+                lambda: all(len(x.consumer.assignment()) == 2 for x in both), "halves", *both
+            )
+            write(cluster, table, range(100, 200))
+            read_up_to(200, *both)
+            assert second.numbers
+
+            admin = AdminClient(connection(cluster))
+            listed = admin.list_consumer_groups().result().valid
+            assert [each.group_id for each in listed].count(table) == 1
+            assert len(admin.describe_consumer_groups([table])[table].result().members) == 2
+
+
+def test_kcat_resumes_where_its_group_stopped(cluster: DevCluster, table: str) -> None:
+    create(cluster, table, 4)
+    command = ["kcat", "-b", cluster.nodes[0].kafka, "-Xauto.offset.reset=earliest", "-eq"]
+    for numbers in range(100), range(100, 200):
+        write(cluster, table, numbers)
+        lines = subprocess.check_output([*command, "-G", table, table], timeout=120).splitlines()
+        assert sorted(json.loads(line)["n"] for line in lines) == list(numbers)
+
+
+def test_a_group_at_latest_skips_nothing_in_new_partitions(cluster: DevCluster, table: str) -> None:
+    create(cluster, table, 2)
+    write(cluster, table, range(1000, 1100))
+    with member(cluster, table, "eager", auto_offset_reset="latest") as before:
+        poll_until(lambda: before.ends_reached >= 2, "both partitions' ends", before)
+        write(cluster, table, range(100))
+        read_up_to(100, before)
+        before.commit()
+    cluster.catalog().load_table(table).transaction().set_properties(
+        {"firth.buckets": "4"}
+    ).commit_transaction()
+    write(cluster, table, range(100, 200))
+    with member(cluster, table, "consumer", auto_offset_reset="latest") as after:
+        after.numbers = before.numbers
+        read_up_to(200, after)
+
+
+def test_a_group_outlives_its_coordinators_without_a_rebalance(tmp_path: Path) -> None:
+    table = "test.events"
+    with dev_cluster(tmp_path, nodes=3) as cluster:
+
+        def coordinator() -> Node:
+            admin = AdminClient(connection(cluster))
+            found = admin.describe_consumer_groups([table], request_timeout=60)[table].result()
+            return next(x for x in cluster.nodes if x.kafka.endswith(f":{found.coordinator.port}"))
+
+        def carry_on_without(lost: Node, end: int) -> None:
+            cluster.nodes.sort(key=lambda node: node == lost)
+            write(cluster, table, range(end - 100, end))
+            read_up_to(end, only)
+            only.commit()
+            committed = only.consumer.committed(only.consumer.assignment(), 60)
+            assert sum(each.offset for each in committed) == end
+
+        create(cluster, table, 4)
+        with member(cluster, table, "eager", session_timeout_ms=120_000) as only:
+            poll_until(lambda: only.assignments, "an assignment", only)
+            with (paused := coordinator()).paused():
+                carry_on_without(paused, 100)
+            os.kill((killed := coordinator()).pid, signal.SIGKILL)
+            carry_on_without(killed, 200)
+            assert only.assignments == 1
