@@ -33,6 +33,8 @@ def _arguments() -> argparse.Namespace:
     add("--flood", action="store_true", help="bursts that overload one more table")
     add("--upkeep", action="store_true", help="retention, delete files and partitioned imports too")
     add("--changes", action="store_true", help="table changes, drops without purge and damage too")
+    add("--feeds", action="store_true", help="followers, Kafka's groups and its producers too")
+    add("--only-feeds", action="store_true", help="those alone, for a machine with few cores")
     add("--judge", type=Path, metavar="DIR", help="only check an earlier run's record")
     add = parser.add_argument_group("a new cluster").add_argument
     add("--nodes", type=int, default=4, help="at least 3 (4)")
@@ -48,14 +50,18 @@ def _arguments() -> argparse.Namespace:
     ).add_argument
     add("--node", nargs=2, action="append", metavar=("URL", "FLIGHT_URL"), help="for each node")
     add("--endpoint", help="the store's URL")
+    add("--kafka", default="", metavar="HOST:PORT,...", help="where Kafka clients connect")
     add("--fault-file", type=Path, help="where you list your faults; read when the load has ended")
     add("--region", default="us-east-1")
     add("--tls-ca")
     add("--token-secret-file", type=Path)
     arguments = parser.parse_args()
+    arguments.feeds |= arguments.only_feeds
     keys = {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"}
     if arguments.node and not (arguments.endpoint and keys <= os.environ.keys()):
         parser.error("--node needs --endpoint and the store's keys")
+    if arguments.node and arguments.feeds and not arguments.kafka:
+        parser.error("--feeds with --node needs --kafka")
     if arguments.nodes < 3:
         parser.error("--nodes must be at least 3, so that one outlives kill-two")
     if arguments.cuts is not None and (arguments.node or arguments.minio or arguments.faults):
@@ -79,7 +85,8 @@ def _running_cluster(arguments: argparse.Namespace) -> Target:
     keys = os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"]
     store = Store(arguments.endpoint, arguments.region, *keys)
     secret = arguments.token_secret_file and arguments.token_secret_file.read_text().strip()
-    return Target([Node(*urls) for urls in arguments.node], store, arguments.tls_ca, secret)
+    nodes = [Node(*urls) for urls in arguments.node]
+    return Target(nodes, store, arguments.tls_ca, secret, arguments.kafka)
 
 
 def _record(arguments: argparse.Namespace, folder: Path) -> None:
@@ -88,7 +95,7 @@ def _record(arguments: argparse.Namespace, folder: Path) -> None:
     clock_error = 1.0 if arguments.node else 0.01
     clocks = time.time() - time.monotonic(), clock_error
     modes = arguments.crowd, arguments.flood, arguments.upkeep, arguments.changes
-    run = Run(seed, arguments.grace, *clocks, *modes)
+    run = Run(seed, arguments.grace, *clocks, *modes, arguments.feeds, arguments.only_feeds)
     recorder.add(run)
     if arguments.node:
         target = _running_cluster(arguments)

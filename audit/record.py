@@ -44,6 +44,8 @@ class Run:
     flood: bool = False
     upkeep: bool = False
     changes: bool = False
+    feeds: bool = False
+    only_feeds: bool = False
 
 
 @dataclass(frozen=True)
@@ -413,6 +415,76 @@ class EngineCommit:
 
 
 @dataclass(frozen=True)
+class Produced:
+    """A Kafka record of one row. Its `producer` sent its records in the order of `sent`."""
+
+    table: str
+    tag: str
+    producer: str
+    digest: int
+    sent: float
+
+
+@dataclass(frozen=True)
+class Reported:
+    """What an idempotent producer said of a record in the end."""
+
+    tag: str
+    answered: float
+    bucket: int
+    offset: int | None
+    error: str = ""
+
+
+@dataclass(frozen=True)
+class Following:
+    """A follower or a group that is to get every row of the table."""
+
+    table: str
+    reader: str
+
+
+@dataclass(frozen=True)
+class Page:
+    """Rows of one bucket, as a follower or a group's member got them, when `start` was due next.
+
+    A member that has just been given the bucket knows only when it was `assigned`.
+    """
+
+    table: str
+    reader: str
+    bucket: int
+    rows: list[Row]
+    answered: float
+    start: int | None
+    assigned: float | None = None
+
+
+@dataclass(frozen=True)
+class OffsetCommit:
+    """One try to commit a group's offset. With no `answered` it failed, but may have counted."""
+
+    table: str
+    reader: str
+    bucket: int
+    offset: int
+    sent: float
+    answered: float | None
+
+
+@dataclass(frozen=True)
+class OffsetFetch:
+    """What a coordinator said that a group has committed. None means nothing."""
+
+    table: str
+    reader: str
+    bucket: int
+    offset: int | None
+    sent: float
+    answered: float
+
+
+@dataclass(frozen=True)
 class Note:
     """Something that happened, to show what a run exercised."""
 
@@ -433,6 +505,7 @@ Event = (
     | Flood | FailedLoad | MetadataFile | Entry | EngineCommit | Passed | Cut
     | Lifetimes | DeleteFile | Lineage | Appended | Doubled
     | Left | Defined | Valued | Cell | Damage | Probe
+    | Produced | Reported | Following | Page | OffsetCommit | OffsetFetch
 )  # fmt: skip
 E = TypeVar("E", bound=Event)
 _ADAPTERS: dict[str, TypeAdapter[Any]] = {k.__name__: TypeAdapter(k) for k in get_args(Event)}

@@ -4,8 +4,9 @@ import multiprocessing
 import os
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 from secrets import token_hex
@@ -18,8 +19,11 @@ from audit.clients.doubler import Doubler
 from audit.clients.engine import Engine
 from audit.clients.flight_writer import FlightWriter
 from audit.clients.flood import flood_now_and_then
+from audit.clients.follower import Follower
 from audit.clients.http_writer import HttpWriter
 from audit.clients.importer import import_again_and_again
+from audit.clients.kafka_group import PROTOCOLS, Group
+from audit.clients.kafka_producer import produce
 from audit.clients.keeper import drop_and_keep_now_and_then
 from audit.clients.own_clients import LANGUAGES, OwnClient
 from audit.clients.reader import Reader
@@ -53,6 +57,12 @@ def _changes_tables(namespace: str) -> tuple[Table, Table, Table]:
     """One that is changed at random, one that is dropped but not purged, one that is damaged."""
     reshaped = Table(f"{namespace}.reshaped", 16, reshaped=True)
     return reshaped, Table(f"{namespace}.kept", 16, dropped=True), Table(f"{namespace}.damaged", 4)
+
+
+def _feed_tables(namespace: str) -> list[Table]:
+    """One for Firth's own writers and one for Kafka's. A doubling spreads each."""
+    followed = Table(f"{namespace}.followed", 8, partitioned=True, doublings=1, followed=True)
+    return [followed, Table(f"{namespace}.produced", 8, doublings=1, followed=True, produced=True)]
 
 
 def _crowd(namespace: str) -> list[Table]:
@@ -145,6 +155,24 @@ def _changes_and_their_writers(context: Context) -> None:
     join([*map(context.spawn, work), context.spawn(drop_and_keep_now_and_then, context, kept)])
 
 
+def _feed_writers(context: Context) -> None:
+    followed, produced = _feed_tables(context.setup.namespace)
+    work = [HttpWriter(context, followed, f"http-{index}").run for index in range(2)]
+    threads = [context.spawn(produce, context, produced, f"kafka-{index}") for index in range(3)]
+    join([*threads, *map(context.spawn, work)])
+
+
+def _followers(context: Context) -> None:
+    tables, stop = _feed_tables(context.setup.namespace), threading.Event()
+    work = [Follower(context, x, stop, lags).run for x in tables for lags in (False, True)]
+    _read_until_stopped(context, stop, work)
+
+
+def _consumer_groups(context: Context) -> None:
+    tables, stop = _feed_tables(context.setup.namespace), threading.Event()
+    _read_until_stopped(context, stop, [Group(context, tables, x, stop).run for x in PROTOCOLS])
+
+
 def _partitioned_importers(context: Context) -> None:
     partitioned, _ = _engine_tables(context.setup.namespace)
     targets = [(partitioned.name, False), (f"{context.setup.namespace}.by_n", True)]
@@ -170,12 +198,18 @@ def _streams_in_the_flood(context: Context) -> None:
 
 def _readers(context: Context, tables: list[Table]) -> None:
     """A scan of the flooded table would not fit in memory."""
-    # Each look at a flag of several processes takes their one lock, so a busy one would stall all.
     stop, flooded = threading.Event(), _flooded(context.setup.namespace)
-    readers = [
-        context.spawn(Reader(context, x.name, stop.wait, x.reshaped).run, x != flooded)
-        for x in tables
+    work = [
+        partial(Reader(context, x.name, stop.wait, x.reshaped).run, x != flooded) for x in tables
     ]
+    _read_until_stopped(context, stop, work)
+
+
+def _read_until_stopped(
+    context: Context, stop: threading.Event, work: Iterable[Callable[[], None]]
+) -> None:
+    # Each look at a flag of several processes takes their one lock, so a busy one would stall all.
+    readers = [context.spawn(each) for each in work]
     context.setup.stop_reading.wait()
     stop.set()
     join(readers)
@@ -214,21 +248,36 @@ def workload(target: Target, run: Run, record: Path) -> Iterator[Callable[[], No
     if run.flood:
         groups += [_flooders, _streams_in_the_flood]
         shelves.append([_flooded(namespace)])
+    programs = len(LANGUAGES) * (_TABLES_OF_OWN_CLIENTS + run.flood)
+    doubled = [_doubled(namespace)]
+    if run.only_feeds:
+        groups, shelves, programs, doubled = [], [], 0, []
+    feeds = _feed_tables(namespace) if run.feeds else []
+    groups += [_feed_writers] if feeds else []
+    shelves += [[table] for table in feeds]
     for shelf in shelves:
         for table in shelf:
             Admin(context, table).create()
     writers = [_PROCESSES.Process(target=_main, args=[setup, group]) for group in groups]
     readers = [_PROCESSES.Process(target=_main, args=[setup, _readers, x]) for x in shelves]
+    for group in [_followers, _consumer_groups] if feeds else []:
+        readers.append(_PROCESSES.Process(target=_main, args=[setup, group]))
     for process in readers + writers:
         process.start()
     try:
         # A client cannot be made while every node is down, so no fault may come sooner.
-        for _ in range(len(LANGUAGES) * (_TABLES_OF_OWN_CLIENTS + run.flood)):
+        for _ in range(programs):
             if not setup.programs_started.acquire(timeout=GIVE_UP):
                 raise TimeoutError("One of Firth's clients did not start")
-        doubler = Doubler(context, _doubled(namespace))
-        yield doubler.begin_if_due
-        doubler.finish()
+        doublers = [Doubler(context, table) for table in feeds + doubled]
+
+        def prelude() -> None:
+            for doubler in doublers:
+                doubler.begin_if_due()
+
+        yield prelude
+        for doubler in doublers:
+            doubler.finish()
         setup.stop_writing.set()
         for process in writers:
             _await(process, context.recorder)

@@ -4,7 +4,17 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from audit.checks.facts import Facts, Violation, grouped
-from audit.record import Attempt, DeleteFile, EngineCommit, File, Lifetimes, Row, SentRow, Version
+from audit.record import (
+    Attempt,
+    DeleteFile,
+    EngineCommit,
+    File,
+    Lifetimes,
+    Produced,
+    Row,
+    SentRow,
+    Version,
+)
 
 MOST_BUCKETS = 1024
 Masked = tuple[str, frozenset[int]]
@@ -46,6 +56,7 @@ class History:
         self._hides = {file.path: file.places for file in facts.record.all(DeleteFile)}
         self._dated = {each.tag for each in facts.record.all(Lifetimes)}
         self._attempts = {attempt.tag: attempt for attempt in facts.record.all(Attempt)}
+        self._produced = {each.tag for each in facts.record.all(Produced)}
         edits = facts.record.all(EngineCommit)
         self._appends = {edit.tag: edit for edit in edits if edit.verb == "append"}
         self._deletes = {edit.tag: edit for edit in edits if edit.verb == "delete"}
@@ -75,7 +86,7 @@ class History:
                 self._add_engine_rows(version, self._appends[tag], rows)
             elif tag in self._facts.writes and bucket is not None:
                 self._add_share(version, tag, bucket, rows)
-            else:
+            elif tag not in self._produced:
                 self._broke("P2", "a row that nobody sent", version, rows[0])
 
     def _masked(self, version: Version) -> Counter[Masked]:

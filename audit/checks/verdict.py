@@ -10,6 +10,7 @@ from audit.checks.changes import check_changes
 from audit.checks.damage import check_damage
 from audit.checks.drops import check_drops
 from audit.checks.facts import Facts, Violation, grouped
+from audit.checks.feeds import Feeds
 from audit.checks.history import History
 from audit.checks.imports import ImportCheck
 from audit.checks.lineage import Lineages
@@ -29,6 +30,7 @@ class Verdict:
     unread: int
     """Versions that were collected, as is allowed, before a reader got to them."""
     faults: list[FaultFigures]
+    feed_waits: list[str]
 
     @property
     def never_reached(self) -> list[str]:
@@ -39,7 +41,7 @@ class Verdict:
         lines.append(f"{self.unread:>9,}  versions collected before they were read")
         lines.append(f"{self.longest_invisible:>7.1f} s  longest invisible after acknowledgement")
         lines.append(f"{self.longest_wait:>7.1f} s  longest wait for a final answer")
-        lines += map(str, self.faults)
+        lines += [*self.feed_waits, *map(str, self.faults)]
         for (promise, kind), same in grouped(
             self.violations, lambda x: (x.promise, x.kind)
         ).items():
@@ -69,12 +71,16 @@ def judge(record: Record) -> Verdict:
     violations += [*check_answers(facts), *check_reads(facts, histories)]
     violations += check_catalog(facts, histories)
     violations += [*check_changes(facts), *check_drops(facts), *check_damage(facts)]
+    feeds = Feeds(facts, histories)
+    violations += feeds.check()
     invisible, waited = [each for table in tables for each in table.invisible()], waits(facts)
+    counts = {} if facts.run.only_feeds else reached(facts, histories)
     return Verdict(
         violations,
-        reached(facts, histories),
+        counts | (feeds.reached() if facts.run.feeds else {}),
         max([0, *(seconds for seconds, _ in invisible)]),
         max([0, *(seconds for seconds, _ in waited)]),
         len(record.all(Unreadable)),
         list(figures_by_fault(facts, invisible, waited)),
+        list(feeds.longest_waits()),
     )

@@ -27,6 +27,7 @@ BUSY_UPKEEP = {
     "history.expire.max-snapshot-age-ms": "10000",
     "firth.compaction.files": "8",
 }
+_PRODUCED = {"firth.bucketing": "producer", "firth.kafka.value": "json"}
 _RETENTION = {"firth.retention.column": "ts", "firth.retention.ms": str(RETENTION_SECONDS * 1000)}
 
 
@@ -40,8 +41,7 @@ class Admin:
 
     def create(self) -> None:
         self._call("POST", "namespaces", {"namespace": [self._namespace]}, (200, 409))
-        stream = {"firth.bucket-key": "robot", "firth.buckets": str(self._table.buckets)}
-        body = {"name": self._name, "schema": ICEBERG_SCHEMA, "properties": stream | BUSY_UPKEEP}
+        body = {"name": self._name, "schema": ICEBERG_SCHEMA, "properties": self._properties()}
         if self._table.partitioned:
             body["partition-spec"] = BY_N
         if self._table.reshaped:
@@ -49,7 +49,6 @@ class Admin:
             body["schema"] = ICEBERG_SCHEMA | {"fields": fields}
         if self._table.retention:
             body["schema"] = ICEBERG_SCHEMA | {"fields": [*ICEBERG_SCHEMA["fields"], TIMESTAMP]}
-            body["properties"] = stream | BUSY_UPKEEP | _RETENTION
         sent = time.monotonic()
         reply = self._call("POST", f"namespaces/{self._namespace}/tables", body, (200, 409))
         counts = self._table.bucket_counts
@@ -57,6 +56,15 @@ class Admin:
             self._table.name, self.metadata()["table-uuid"], sent, reply.answered, counts
         )
         self._context.recorder.add(created)
+
+    def _properties(self) -> dict[str, str]:
+        properties = {"firth.buckets": str(self._table.buckets)} | BUSY_UPKEEP
+        properties |= _PRODUCED if self._table.produced else {"firth.bucket-key": "robot"}
+        if self._table.retention:
+            properties |= _RETENTION
+        if self._table.followed:
+            del properties["history.expire.max-snapshot-age-ms"]
+        return properties
 
     def set_buckets(self, count: int) -> None:
         update = {"action": "set-properties", "updates": {"firth.buckets": str(count)}}

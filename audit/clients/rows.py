@@ -65,6 +65,10 @@ class Table:
     doublings: int = 0
     reshaped: bool = False
     """It has more columns, which are changed at random, as is its partition spec."""
+    followed: bool = False
+    """Its history is kept for the whole run."""
+    produced: bool = False
+    """It takes JSON from Kafka's producers."""
 
     @property
     def bucket_counts(self) -> tuple[int, ...]:
@@ -87,9 +91,9 @@ class Batch:
 
     def body(self, media_type: str) -> bytes:
         if media_type == "application/json":
-            return _json(self.values)
+            return as_json(self.values)
         if media_type == "application/x-ndjson":
-            return b"\n".join(map(_json, self.values))
+            return b"\n".join(map(as_json, self.values))
         batch, sink = self.arrow(), pa.BufferOutputStream()
         with pa.ipc.new_stream(sink, batch.schema) as stream:
             stream.write_batch(batch)
@@ -165,5 +169,5 @@ def _brief(value: object) -> object:
     return value.isoformat() if isinstance(value, datetime) else value
 
 
-def _json(value: object) -> bytes:
+def as_json(value: object) -> bytes:
     return json.dumps(value, default=lambda data: base64.b64encode(data).decode()).encode()

@@ -82,11 +82,12 @@ class LocalCluster:
         logs.mkdir()
         certificate, key = _make_certificate(folder)
         store_ports, ports = _free_ports(free, 2 if cuts else 1), _free_ports(free, 3 * nodes)
-        twin_http, twin_flight = _free_ports(free, 2)
+        twin_http, twin_flight, twin_kafka, *kafka_ports = _free_ports(free, 3 + nodes)
         endpoint = f"http://{'localhost' if cuts else '127.0.0.1'}:{store_ports[0]}"
         store = Store(endpoint, "us-east-1", "audit", secrets.token_hex(16))
         token_secret = secrets.token_hex(32)
-        self.target = Target([], store, certificate, token_secret)
+        brokers = ",".join(f"127.0.0.1:{port}" for port in kafka_ports)
+        self.target = Target([], store, certificate, token_secret, brokers)
         self.stores = (_minio if minio else _stand_in)(store, store_ports, folder, logs)
         names = [f"node-{index}" for index in range(nodes)]
         servers = dict(zip(names, ports[::3], strict=True))
@@ -118,9 +119,9 @@ class LocalCluster:
             else:
                 gate = Gate(holds_closes=False)
                 self.relays[name] = Relay(("127.0.0.1", relay), http, gate, gate)
-            command = [FIRTH, *arguments, f"--port={http}", f"--flight-port={flight}"]
+            command = [FIRTH, *arguments, *_listening(http, flight, kafka_ports[index])]
             self.nodes.append(Process(name, command, env, node.url + "/ready", logs))
-            command = [FIRTH, *arguments, f"--port={twin_http}", f"--flight-port={twin_flight}"]
+            command = [FIRTH, *arguments, *_listening(twin_http, twin_flight, twin_kafka)]
             ready = f"https://127.0.0.1:{twin_http}/ready"
             self.twins[name] = Process(f"{name}-twin", command, env, ready, logs), twin_http
 
@@ -158,6 +159,11 @@ def started(cluster: LocalCluster) -> Iterator[LocalCluster]:
             cluster.target.store.filesystem(allow_bucket_creation=True).create_dir("firth")
         cluster.start(cluster.nodes)
         yield cluster
+
+
+def _listening(http: int, flight: int, kafka: int) -> list[str]:
+    ports = f"--port={http} --flight-port={flight} --kafka-port={kafka}"
+    return [*ports.split(), f"--kafka-advertise=127.0.0.1:{kafka}"]
 
 
 def _stand_in(store: Store, ports: list[int], folder: Path, logs: Path) -> list[Process]:

@@ -52,6 +52,8 @@ class Target:
     store: Store
     tls_ca: str | None
     token_secret: str | None
+    kafka: str = ""
+    """Kafka's `bootstrap.servers`."""
 
     def token(self, scope: str = "admin", **claims: object) -> str | None:
         """A JWT made as docs/security.md says, or None if the cluster takes none."""
