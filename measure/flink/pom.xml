@@ -1,4 +1,4 @@
-<!-- Only names the libraries that Follow.java runs on. -->
+<!-- Only names the libraries that the jobs in this folder run on. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.firth</groupId>
@@ -24,6 +24,11 @@
       <groupId>org.apache.flink</groupId>
       <artifactId>flink-connector-files</artifactId>
       <version>${flink}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.flink</groupId>
+      <artifactId>flink-connector-kafka</artifactId>
+      <version>5.0.0-2.1</version>
     </dependency>
     <dependency>
       <groupId>org.apache.flink</groupId>
