@@ -31,6 +31,16 @@ def connection(cluster: DevCluster) -> dict[str, Any]:
     return {"bootstrap.servers": servers, "enable.metrics.push": False, **QUICK_FAILOVER}
 
 
+def retried(call: Callable[[], Any]) -> Any:
+    """A change of coordinator can outlast the few tries that librdkafka makes."""
+
+    def attempt() -> Any:
+        with contextlib.suppress(kafka.KafkaException):
+            return call()
+
+    return eventually(attempt, "an answer from the coordinator", 120)
+
+
 class Member:
     def __init__(self, consumer: Any, table: str) -> None:
         self.consumer = consumer
@@ -51,15 +61,8 @@ class Member:
                 self.ends_reached += 1
 
     def commit(self) -> None:
-        """Tries until a coordinator has taken the positions."""
         positions = self.consumer.position(self.consumer.assignment())
-
-        def taken() -> object:
-            with contextlib.suppress(kafka.KafkaException):
-                return self.consumer.commit(offsets=positions, asynchronous=False)
-            return None
-
-        eventually(taken, "a commit", 120)
+        retried(lambda: self.consumer.commit(offsets=positions, asynchronous=False))
 
 
 @contextlib.contextmanager
@@ -145,7 +148,7 @@ def test_a_group_outlives_its_coordinators_without_a_rebalance(tmp_path: Path) -
 
         def coordinator() -> Node:
             admin = AdminClient(connection(cluster))
-            found = admin.describe_consumer_groups([table], request_timeout=60)[table].result()
+            found = retried(lambda: admin.describe_consumer_groups([table])[table].result())
             return next(x for x in cluster.nodes if x.kafka.endswith(f":{found.coordinator.port}"))
 
         def carry_on_without(lost: Node, end: int) -> None:
@@ -153,7 +156,7 @@ def test_a_group_outlives_its_coordinators_without_a_rebalance(tmp_path: Path) -
             write(cluster, table, range(end - 100, end))
             read_up_to(end, only)
             only.commit()
-            committed = only.consumer.committed(only.consumer.assignment(), 60)
+            committed = retried(lambda: only.consumer.committed(only.consumer.assignment(), 30))
             assert sum(each.offset for each in committed) == end
 
         create(cluster, table, 4)
