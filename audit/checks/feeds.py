@@ -103,7 +103,7 @@ class Feeds:
         pages, readers = self._all(Page), sorted({x.reader for x in self._all(Following)})
         rows = Counter(page.reader for page in pages for _ in page.rows)
         starts = Counter((x.reader, x.table, x.bucket) for x in pages if x.assigned is not None)
-        counts = {"records produced": sum(not each.error for each in self._reports.values())}
+        counts = {"records with offsets": sum(x.offset is not None for x in self._reports.values())}
         counts |= {f"rows read by the {reader}": rows[reader] for reader in readers}
         for group in (reader for reader in readers if reader.endswith("group")):
             moves = sum(count - 1 for key, count in starts.items() if key[0] == group)
@@ -149,6 +149,7 @@ def _verdict_on(
         return "P2", "a delivered record is lost"
     if rows[0].digest != record.digest:
         return "P2", "a record is altered"
-    if (rows[0].bucket, rows[0].offset) != (report.bucket, report.offset):
+    # librdkafka has no offset for a batch whose success it infers from that of the next one.
+    if report.bucket != rows[0].bucket or report.offset not in (None, rows[0].offset):
         return "P3", "a record's offset is not its row's"
     return None

@@ -92,7 +92,7 @@ final class MemberRequests {
 
   CompletableFuture<ConsumerGroupHeartbeatResponseData> consumerHeartbeat(
       Coordinator coordinator, Sender sender, ConsumerGroupHeartbeatRequestData request) {
-    return coordinator.unlessTakingOver(
+    Supplier<CompletableFuture<ConsumerGroupHeartbeatResponseData>> take =
         () -> {
           Group group = coordinator.group();
           Optional<Subscription> subscription = group.consumer().toLookUp(request);
@@ -104,7 +104,9 @@ final class MemberRequests {
           return coordinator.isCurrent() && group.consumer().isSettled(request)
               ? completedFuture(beat(group, sender, request, null))
               : coordinator.apply(() -> beat(group, sender, request, null));
-        });
+        };
+    // Clients say only once that they leave, and their partitions would wait for the session's end.
+    return request.memberEpoch() < 0 ? take.get() : coordinator.unlessTakingOver(take);
   }
 
   private static ConsumerGroupHeartbeatResponseData beat(

@@ -61,6 +61,14 @@ class ConsumerProtocolTest extends GroupStories {
   }
 
   @Test
+  void aMemberCanLeaveWithTheFirstRequestToANewCoordinator() {
+    given(full("a", 0), 1);
+    failOver();
+    accept(beat("a", -1));
+    assertThat(given(full("b", 0), 3)).hasSize(4);
+  }
+
+  @Test
   void aStaticMembersPartitionsWaitForIt() {
     given(full("a", 0).setInstanceId("one"), 1);
     expect(Errors.UNRELEASED_INSTANCE_ID, full("b", 0).setInstanceId("one"));
