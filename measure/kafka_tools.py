@@ -22,7 +22,8 @@ from spark import java_home
 TOOLS = "org.apache.kafka.tools."
 CLIENT_SETTINGS = {
     "request.timeout.ms": 5000,
-    "socket.connection.setup.timeout.ms": 3000,
+    # VerifiableProducer sets no retries, which turns idempotence off.
+    "retries": 1_000_000,
     "enable.metrics.push": "false",
 }
 

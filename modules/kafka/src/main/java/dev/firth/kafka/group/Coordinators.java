@@ -57,12 +57,13 @@ final class Coordinators {
 
   private final Gate loads = new Gate(GroupLimits.LOADS_AT_ONCE);
   private final SharedReads<String, Found> lookUps;
+  private int lookingUp;
 
   Coordinators(Loop loop, Storage storage, ClusterView cluster) {
     this.loop = loop;
     this.storage = storage;
     this.cluster = cluster;
-    lookUps = new SharedReads<>(group -> loads.run(1, () -> lookUp(group)));
+    lookUps = new SharedReads<>(this::lookUpInTurn);
   }
 
   CompletableFuture<Member> find(String group) {
@@ -107,6 +108,11 @@ final class Coordinators {
       loop.schedule(ELSEWHERE_MS, () -> elsewhere.remove(group));
       throw new Elsewhere(found.coordinator());
     }
+    // Groups stop growing at half of this, which leaves room for those of a node that fails.
+    forgetIdleIfFull();
+    if (bytes() > 2 * GroupLimits.NODE_BYTES) {
+      throw Errors.GROUP_MAX_SIZE_REACHED.exception("This node has no room for another group");
+    }
     Coordinator coordinator =
         new Coordinator(loop, storage, cluster, group, found.loaded(), this::bytes);
     own.put(group, coordinator);
@@ -114,17 +120,29 @@ final class Coordinators {
     return coordinator;
   }
 
-  /** A node that is full first forgets its empty groups. */
   private boolean hasRoom() {
+    forgetIdleIfFull();
+    return own.size() + loading.size() < GroupLimits.NODE_GROUPS;
+  }
+
+  private void forgetIdleIfFull() {
     if (own.size() + loading.size() >= GroupLimits.NODE_GROUPS
         || bytes() > GroupLimits.NODE_BYTES / 2) {
       own.values().stream().filter(Coordinator::isIdle).toList().forEach(Coordinator::end);
     }
-    return own.size() + loading.size() < GroupLimits.NODE_GROUPS;
   }
 
   private long bytes() {
     return own.values().stream().mapToLong(Coordinator::bytes).sum();
+  }
+
+  private CompletableFuture<Found> lookUpInTurn(String group) {
+    if (lookingUp >= GroupLimits.NODE_GROUPS) {
+      return failedFuture(
+          Errors.COORDINATOR_NOT_AVAILABLE.exception("Too many groups are being looked up"));
+    }
+    lookingUp++;
+    return loads.run(1, () -> lookUp(group)).whenComplete((_, _) -> lookingUp--);
   }
 
   private CompletableFuture<Found> lookUp(String group) {

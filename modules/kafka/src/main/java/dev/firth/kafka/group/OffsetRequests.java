@@ -1,6 +1,7 @@
 package dev.firth.kafka.group;
 
 import dev.firth.kafka.group.Offsets.Committed;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +95,8 @@ final class OffsetRequests {
         found -> {
           found.values().forEach(group::beginIfAssigned);
           var answer = new OffsetFetchResponseGroup().setGroupId(group.id());
-          for (OffsetFetchRequestTopics topic : asked == null ? allOf(group, found) : asked) {
+          for (OffsetFetchRequestTopics topic :
+              asked == null ? allOf(group, found) : withoutRepeats(asked)) {
             answer.topics().add(fetch(group, sender, topic, found.get(topic.name())));
           }
           return new OffsetFetchResponse.Builder(answer).build(sender.version()).data();
@@ -105,7 +107,7 @@ final class OffsetRequests {
       Group group, Sender sender, OffsetFetchRequestTopics asked, @Nullable Topic topic) {
     var results = new OffsetFetchResponseTopics().setName(asked.name());
     Errors error = sender.mayRead(asked.name()) ? Errors.NONE : Errors.TOPIC_AUTHORIZATION_FAILED;
-    for (int index : new LinkedHashSet<>(asked.partitionIndexes())) {
+    for (int index : asked.partitionIndexes()) {
       Committed committed =
           topic == null ? NO_OFFSET : group.offsets().find(topic, index).orElse(NO_OFFSET);
       results
@@ -118,6 +120,24 @@ final class OffsetRequests {
                   .setErrorCode(error.code()));
     }
     return results;
+  }
+
+  /** Repeats would let a small request make a huge answer. */
+  private static List<OffsetFetchRequestTopics> withoutRepeats(
+      List<OffsetFetchRequestTopics> asked) {
+    Map<String, Set<Integer>> byName = new LinkedHashMap<>();
+    asked.forEach(
+        topic ->
+            byName
+                .computeIfAbsent(topic.name(), _ -> new LinkedHashSet<>())
+                .addAll(topic.partitionIndexes()));
+    return byName.entrySet().stream()
+        .map(
+            topic ->
+                new OffsetFetchRequestTopics()
+                    .setName(topic.getKey())
+                    .setPartitionIndexes(List.copyOf(topic.getValue())))
+        .toList();
   }
 
   private static List<OffsetFetchRequestTopics> allOf(Group group, Map<String, Topic> found) {

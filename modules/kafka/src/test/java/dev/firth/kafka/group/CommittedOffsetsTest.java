@@ -16,10 +16,12 @@ import dev.firth.server.auth.Caller;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
@@ -167,6 +169,43 @@ class CommittedOffsetsTest extends GroupStories {
     accept(deleteGroup);
     assertThat(cluster.offsets(node, 1)).containsExactly(-1L);
     expect(Errors.GROUP_ID_NOT_FOUND, deleteGroup);
+  }
+
+  @Test
+  void offsetsPastTheLimitsAreRefusedAndTheOthersStillMove() {
+    cluster.create(TABLE, 1_024);
+    expect(Errors.OFFSET_METADATA_TOO_LARGE, withText(commit(0, 1), 4_097));
+    var commits = IntStream.range(0, 1_024).mapToObj(p -> withText(commit(p, 1), 4_096)).toList();
+    List<Errors> errors =
+        loop.await(
+            Futures.map(
+                commits, request -> cluster.send(node, request).thenApply(Requests::error)));
+    assertThat(errors.subList(0, 1_000)).containsOnly(Errors.NONE);
+    assertThat(errors.getLast()).isEqualTo(Errors.INVALID_COMMIT_OFFSET_SIZE);
+    accept(withText(commit(0, 2), 4_096));
+    assertThat(cluster.offsets(node, 0, 0, 1_023)).containsExactly(2L, -1L);
+  }
+
+  private static OffsetCommitRequestData withText(OffsetCommitRequestData request, int length) {
+    request.topics().getFirst().partitions().getFirst().setCommittedMetadata("x".repeat(length));
+    return request;
+  }
+
+  @Test
+  void aFullNodeRefusesGroupsUntilSomeAreEmpty() {
+    cluster.split = true;
+    var joins =
+        IntStream.range(0, GroupLimits.NODE_GROUPS)
+            .mapToObj(n -> join("").setGroupId("g" + n).setSessionTimeoutMs(60_000));
+    joins.forEach(
+        request -> {
+          var _ = cluster.send(node, request);
+          loop.advance(5);
+        });
+    loop.advance(1_000);
+    expect(Errors.GROUP_MAX_SIZE_REACHED, commit(0, 1));
+    loop.advance(61_000);
+    accept(commit(0, 1));
   }
 
   @Test
