@@ -86,10 +86,11 @@ class DevCluster:
         return done
 
     @contextlib.contextmanager
-    def serving(self, name: str, port: int) -> Iterator[None]:
+    def serving(self, name: str, port: int, kafka: str = "") -> Iterator[None]:
         """Runs `firth serve` on this store, in the place of any node of that name."""
         store = ["--store", f"s3://{self.store['bucket']}", "--region", self.store["region"]]
         command = [FIRTH, "serve", *store, "--name", name, "--port", str(port), "--memory", "1g"]
+        command += ["--kafka-port", kafka.rpartition(":")[2]] if kafka else []
         environment = clean_environment() | self.environment()
         with (
             (self.directory / "logs" / f"{name}.log").open("a") as log,
@@ -97,7 +98,7 @@ class DevCluster:
         ):
             try:
                 addresses = f"http://127.0.0.1:{port}", f"grpc://127.0.0.1:{port + 1}"
-                node = Node(name, *addresses, process.pid)
+                node = Node(name, *addresses, process.pid, kafka)
                 eventually(lambda: node.is_ready() or None, f"{name} to be ready")
                 self.nodes = [*(n for n in self.nodes if n.name != name), node]
                 yield

@@ -12,6 +12,7 @@ from pyarrow import fs
 import firth
 from dev_cluster import ROOT, DevCluster, await_exit, dev_cluster, eventually
 from test_damage import create, damage, get, put, write
+from test_kafka_groups import group_offset
 from test_manual import run_example
 
 
@@ -34,13 +35,15 @@ def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how
         writer = client.writer("test.lost")
         for number in range(3):
             acknowledge(cluster, f"w:{number}")
+        group_offset(cluster, "test.kept", commit=3)
         node = cluster.nodes[0]
         port = int(node.http.rpartition(":")[2])
         os.kill(node.pid, how)
         await_exit(node.pid)
         backup = {key: get(cluster, key) for key in keys(cluster)}
-        with cluster.serving(node.name, port):
+        with cluster.serving(node.name, port, node.kafka):
             acknowledge(cluster, "w:3")
+            group_offset(cluster, "test.kept", commit=4)
             writer.write({"robot": "r"}).result()
 
         for key in keys(cluster):
@@ -48,8 +51,9 @@ def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how
         for key, content in backup.items():
             put(cluster, key, content)
 
-        with cluster.serving(node.name, port):
+        with cluster.serving(node.name, port, node.kafka):
             assert cluster.read("test.kept", 3).num_rows == 3
+            assert group_offset(cluster, "test.kept") == 3
             acknowledge(cluster, "w:3")
             for number in range(3):
                 assert write(cluster, "test.kept", f"w:{number}")[1]["parts"][0]["duplicate"]

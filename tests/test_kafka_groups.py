@@ -12,9 +12,9 @@ from typing import Any
 import confluent_kafka as kafka
 import pytest
 from confluent_kafka.admin import AdminClient
-from test_kafka_consumers import QUICK_FAILOVER, create, write
 
 from dev_cluster import DevCluster, Node, dev_cluster, eventually
+from test_kafka_consumers import QUICK_FAILOVER, create, write
 
 KINDS: dict[str, dict[str, object]] = {
     "eager": {"heartbeat.interval.ms": 200},
@@ -39,6 +39,16 @@ def retried(call: Callable[[], Any]) -> Any:
             return call()
 
     return eventually(attempt, "an answer from the coordinator", 120)
+
+
+def group_offset(cluster: DevCluster, table: str, commit: int | None = None) -> int:
+    """A group's offset in partition 0, after any commit by a client that is no member."""
+    with contextlib.closing(kafka.Consumer(connection(cluster) | {"group.id": table})) as client:
+        if commit is not None:
+            offsets = [kafka.TopicPartition(table, 0, commit)]
+            retried(lambda: client.commit(offsets=offsets, asynchronous=False))
+        (found,) = retried(lambda: client.committed([kafka.TopicPartition(table, 0)], 30))
+        return int(found.offset)
 
 
 class Member:

@@ -91,7 +91,7 @@ final class Group {
 
   void requireNoClassicMembers() {
     if (!classic.isEmpty()) {
-      // Of the errors that end a consumer, this is the one whose message clients show.
+      // This error ends a consumer of any client, and Java's shows its message.
       throw Errors.INVALID_REQUEST.exception(
           "The group has members with group.protocol=classic. Stop them all before changing the protocol.");
     }
