@@ -65,3 +65,20 @@ On a twelfth of `fleet`, the import's threads then took 0.27 CPU seconds of the 
 
 Shards were sized for 10,000 clients each, whatever the limit on open files. After a reconnect, a client whose first dial is slow makes a second, so 10,000 can need 20,000.
 A shard now gets two files for each client, or four if a fault hits many clients at once, out of the limit that the process really has.
+
+## A second try: the floor is the kernel's
+
+Profiles of a sixth of `fleet` and of `fleet-gateways`, on eight cores of a shared machine, one run each. Unchanged threads drifted by 6% between runs.
+
+| Change | Samples before, of about 4,500 | Result |
+|---|---|---|
+| A gateway's write is encoded in one piece, and not joined from one for each bucket | 183 | Removed, with half of the garbage |
+| Robots' names come from one array | 124 with gateways | 33 are left on `fleet` |
+| A client forgets a table that has no write under way. Its tick had gone through every table that it had ever written to. | 227 in ticks, 218 collecting | 128 and 159 |
+| An I/O thread of over 100 clients takes a turn every 3 ms while it has work | 138 waiting, 96 waking it | No clear change in CPU |
+
+The last two were run together: the clients went from 1.46 cores to 1.48 and 1.35, beside nodes that went from 1.75 to 1.85 and 1.82. That is 5 to 10%.
+
+We had guessed that the 8.6 µs which a node pays to send an acknowledgement of 40 bytes went on waking the client. With kernel stacks, that is a tenth.
+The rest is spread over the lookup of the socket, its file and both TCP stacks, which all miss the cache. No function has over a tenth.
+On loopback the sender also pays for the receiver's half, so about half of that cost would be another machine's.

@@ -45,3 +45,24 @@ At 88 MB/s for each core the nodes would need 17.
 | A binary form for all of a call | JSON is still 8% of the protocol thread. |
 | Keep an ID for life only in its home | Every bucket with rows stores it, so that a lost answer can be given again. Recent IDs would do for that. |
 | Read a large frame into pooled blocks | It grows by doubling, in memory that is zeroed each time: 5% of the stream threads. |
+
+## Calls in binary
+
+With few writes in each bundle, calls are nearly all of the cost. Eight nodes that took 30 MB/s of small rows, nine tenths from gateways, into six tables of 64 buckets needed 3.7 cores.
+By arithmetic that was about 9,500 calls a second, so 170 µs for a call at both ends together. JSON was a quarter of the protocol threads' samples.
+
+`MessageCodec` writes by hand what every bundle needs, and leaves the rest to JSON. In one run each, on shared cores, the protocol threads went from 2.09 to 1.84 cores, while threads that had not changed took a tenth more.
+So a call costs about a fifth less. The rest is flat: sockets 17%, and then futures, lambdas and maps.
+
+## Large frames in blocks
+
+A frame that takes several reads is now gathered in pooled blocks and joined once, on the heap if a coordinator will keep it there.
+Before, growing and then copying it were 112 of the stream threads' 1,178 samples, on a sixth of `fleet-gateways`. The change was not measured by itself, as 1% of a node is below the noise.
+
+## Many owners
+
+In the simulation without costs, 70 nodes all coordinated writes of about 55 buckets. Calm writes took up to 1.5 s, and both limits held through a pause and the loss of seven nodes, in four seeds.
+
+- The pause first seemed to cost 9 to 11 s. That was the test's sender, which waited for the paused node as a Flight client does. A trace on 32 nodes showed the others served again after 5 s.
+- It also showed two coordinators losing a second more. They heard of a bucket's new owner, then finished an older read of its record, and proposed to the frozen one. They now go by epochs.
+- With senders that leave a silent node, 30 nodes kept writes waiting for 5.6 to 6.5 s in six seeds. The goal is 5 s.
