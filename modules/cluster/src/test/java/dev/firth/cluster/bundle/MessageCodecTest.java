@@ -58,6 +58,7 @@ final class MessageCodecTest {
             new Promise(
                 3,
                 4,
+                11,
                 true,
                 false,
                 List.of(5),
