@@ -40,3 +40,14 @@ The first measurement showed no gain, because its fault matched `/meta/` anywher
 A commit is one put of the head, with no read before it, so there is no trip left to save. With a head that takes up to 2.5 s, a row can wait 1.8 s for its tick, 0.2 s for its file, 2.7 s for the commit under way and 2.7 s for its own: 7.4 s, or 9.2 s in a table that skips every other tick.
 A reader's load reads the same head, or waits for a slow mark, for 2.5 s more. Bench's readers give a load up after 2 s, so about half of their loads of such a table fail.
 Manifests that were written before the trouble, and those of compactions, stay in the slow folder, so queries are slow whatever commits do.
+
+## Real processes still miss
+
+Four nodes, eight store processes of which one answers in 1.5 to 2.5 s, and bench, all on three vCPUs of a busy machine. One run each, and the first also replaced a node, so the pair proves no gain.
+
+| | MB/s | Median ack | Longest | Slowest row | Violations |
+|---|---|---|---|---|---|
+| Before | 35.8 | 5.08 s | 30.1 s | 18.5 s | 13 |
+| After | 45.0 | 1.57 s | 12.8 s | 14.3 s | 6 |
+
+Which keys of the late tables were slow was not looked into.
