@@ -182,7 +182,7 @@ class ProduceTest {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.kafkaPort(node))) {
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
       out.writeInt(bytes.remaining());
-      out.write(bytes.array(), 0, bytes.remaining());
+      out.write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
       DataInputStream in = new DataInputStream(socket.getInputStream());
       ByteBuffer reply = ByteBuffer.wrap(in.readNBytes(in.readInt()));
       var response = (ProduceResponseData) AbstractResponse.parseResponse(reply, header).data();
