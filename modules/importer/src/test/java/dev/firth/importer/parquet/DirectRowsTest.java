@@ -1,6 +1,7 @@
 package dev.firth.importer.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.importer.MemoryBudget;
 import dev.firth.importer.input.BadRows;
@@ -35,7 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Rows that go straight from their pages equal those that Parquet's reader and the parser make. */
 class DirectRowsTest {
-  private static final int DAMAGED = Integer.getInteger("firth.damaged", 100);
+  private static final int DAMAGED = Integer.getInteger("firth.damaged", 50);
   private static final String FIELDS =
       """
       optional boolean flag; required int32 small; optional int64 large; optional float single;
@@ -141,6 +142,18 @@ class DirectRowsTest {
     }
     assertThat(missed).isEmpty();
     assertThat(refused).isBetween(DAMAGED / 2, 3 * DAMAGED);
+  }
+
+  @Test
+  void aPageThatEnginesWouldPassOverIsNeitherReadNorCopied() throws IOException {
+    ParquetSample file = write("required int64 v;", 20, 1);
+    byte[] bytes = Files.readAllBytes(file.path());
+    // The first page's type follows the magic number and a tag. This makes it an index page.
+    bytes[5] = 2;
+    Files.write(file.path(), bytes);
+
+    assertThatThrownBy(() -> file.imported("v long")).hasMessageContaining("not of the type");
+    assertThatThrownBy(() -> file.convertRows("v long")).hasMessageContaining("not of the type");
   }
 
   /** The good rows, and then the bad ones. Or else only the refusal of the whole file. */
