@@ -35,7 +35,7 @@ Only the first applies to the copy. Only the second and the fourth apply to CSV.
 - The new way took a nested column with too few rows. It now counts each column's rows.
 - Both ways took sibling columns that disagree about a list, and made different rows of them. The new way refuses those.
 - A page that names a wrong type passed the check of copied pages, though Parquet's reader then fails on the file. That fault was older, and is fixed.
-- The new way did not open the values of a page of nulls, and so missed damage there.
+- The new way took a page that names a wrong encoding for levels that it does not store. The first guess, unread headers in pages of nulls, was wrong. Both are now checked.
 
 A copy still checks each column alone, so it does not notice siblings that disagree.
 

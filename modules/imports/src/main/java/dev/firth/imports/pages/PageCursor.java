@@ -133,6 +133,7 @@ public final class PageCursor extends ColumnCursor {
     if (next == null) {
       return false;
     }
+    require(!PageParts.namesOddLevels(next));
     PageParts page = requireNonNull(PageParts.of(next, column));
     repetitions.start(page.repetitions());
     definitions.start(page.definitions());

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.Encoding;
@@ -50,6 +51,14 @@ record PageParts(
           in.slice().order(ByteOrder.LITTLE_ENDIAN));
     }
     return null;
+  }
+
+  /** Parquet's reader uses the encoding that a page names, even for levels that are not stored. */
+  @SuppressWarnings("deprecation")
+  static boolean namesOddLevels(@Nullable DataPage page) {
+    return page instanceof DataPageV1 v1
+        && !List.of(Encoding.RLE, Encoding.BIT_PACKED)
+            .containsAll(List.of(v1.getRlEncoding(), v1.getDlEncoding()));
   }
 
   Runs repetitions() {

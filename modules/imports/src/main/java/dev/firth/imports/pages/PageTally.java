@@ -5,9 +5,7 @@ import java.util.function.ObjLongConsumer;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.Dictionary;
 import org.apache.parquet.column.Encoding;
-import org.apache.parquet.column.ValuesType;
 import org.apache.parquet.column.page.DataPage;
-import org.apache.parquet.column.page.DataPageV1;
 import org.apache.parquet.column.page.DictionaryPage;
 import org.apache.parquet.column.page.PageReader;
 import org.jspecify.annotations.Nullable;
@@ -87,13 +85,9 @@ final class PageTally implements PageReader {
 
   private long rowsIfSound(@Nullable DataPage page, boolean text) {
     try {
-      if (page instanceof DataPageV1 v1) {
-        // Parquet's reader refuses a wrong encoding even for levels that are not stored.
-        v1.getRlEncoding().getValuesReader(column, ValuesType.REPETITION_LEVEL);
-        v1.getDlEncoding().getValuesReader(column, ValuesType.DEFINITION_LEVEL);
-      }
       PageParts parts = PageParts.of(page, column);
       return parts != null
+              && !PageParts.namesOddLevels(page)
               && parts.encoding() == Encoding.PLAIN
               && PlainPages.holds(column, parts.values(), parts.countPresent(), text)
           ? parts.countRows()
