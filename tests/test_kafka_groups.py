@@ -28,7 +28,8 @@ KINDS: dict[str, dict[str, object]] = {
 
 def connection(cluster: DevCluster) -> dict[str, Any]:
     servers = ",".join(node.kafka for node in cluster.nodes)
-    return {"bootstrap.servers": servers, "enable.metrics.push": False, **QUICK_FAILOVER}
+    failover = {**QUICK_FAILOVER, "retry.backoff.ms": 1000}
+    return {"bootstrap.servers": servers, "enable.metrics.push": False, **failover}
 
 
 def retried(call: Callable[[], Any]) -> Any:

@@ -42,6 +42,7 @@ class Group:
             "enable.auto.commit": False,
             "auto.offset.reset": "earliest",
             "max.poll.interval.ms": 30_000,
+            "retry.backoff.ms": 1000,
             "check.crcs": True,
         }
         self._settings = connection(context, "read") | PROTOCOLS[protocol] | own
