@@ -43,7 +43,7 @@ paths:
                   name: { type: string }
                   uuid: { type: string, format: uuid }
                   buckets: { type: integer }
-                  key_field_id: { type: integer }
+                  key_field_id: { type: integer, description: "0 if the table has no key. Writes then go to bucket 0." }
                   inferred_columns: { type: boolean, description: Whether an import chose the types from a sample }
                   schema_id: { type: integer }
                   earlier_schemas: { type: array, items: { type: object }, description: "Up to 16 that stored some values otherwise, latest first. Absent if there are none" }
