@@ -35,7 +35,7 @@ def consume(cluster: DevCluster, topic: str, count: int) -> list[Any]:
     consumer = Consumer({"bootstrap.servers": cluster.nodes[0].kafka, "group.id": topic})
     with contextlib.closing(consumer):
         consumer.assign([TopicPartition(topic, 1, 0)])
-        return list(consumer.consume(count, 60))
+        return [consumer.poll(60) for _ in range(count)]
 
 
 def rows_of(cluster: DevCluster, table: str, count: int, *columns: str) -> list[tuple[Any, ...]]:
