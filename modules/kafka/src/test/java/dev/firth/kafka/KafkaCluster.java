@@ -7,15 +7,18 @@ import dev.firth.client.FirthClient;
 import dev.firth.client.Trust;
 import dev.firth.local.Ports;
 import dev.firth.node.NodeSettings;
+import dev.firth.runtime.Futures;
 import dev.firth.server.NodeServer;
 import dev.firth.server.ServerSettings;
 import dev.firth.server.auth.Tokens;
 import dev.firth.server.net.Connections;
 import dev.firth.server.net.Tls;
 import dev.firth.store.MemoryStore;
+import dev.firth.store.Store;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -28,6 +31,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +49,7 @@ public final class KafkaCluster implements AutoCloseable {
   private final Path authority;
   private final SSLContext trust;
   private final HttpClient http;
+  private volatile Supplier<CompletableFuture<Void>> afterLogPut = Futures::done;
 
   public KafkaCluster(int nodes) throws Exception {
     this(nodes, null, 1_000);
@@ -113,12 +120,12 @@ public final class KafkaCluster implements AutoCloseable {
     return config;
   }
 
+  public FirthClient connect(@Nullable String token) {
+    return FirthClient.connect(ClientSettings.of(url(0)).withToken(token).withTls(trust));
+  }
+
   public void createTable(String name, String columns, Map<String, String> properties) {
-    ClientSettings settings =
-        ClientSettings.of(url(0))
-            .withToken(tokens == null ? null : tokens.forNode())
-            .withTls(trust);
-    try (FirthClient client = FirthClient.connect(settings)) {
+    try (FirthClient client = connect(tokens == null ? null : tokens.forNode())) {
       client.catalog().createTable(name, columns, null, properties);
     }
   }
@@ -149,10 +156,35 @@ public final class KafkaCluster implements AutoCloseable {
     return answer.body();
   }
 
+  /** Delays the answers to puts of log segments. The result completes once one has been stored. */
+  public CompletableFuture<Void> delayLogUntil(CompletableFuture<Void> released) {
+    CompletableFuture<Void> stored = new CompletableFuture<>();
+    afterLogPut =
+        () -> {
+          stored.complete(null);
+          return released;
+        };
+    return stored;
+  }
+
   @Override
   public void close() {
     http.shutdownNow();
     servers.parallelStream().forEach(NodeServer::close);
+  }
+
+  private Store storeFor(Executor loop) {
+    return (Store)
+        Proxy.newProxyInstance(
+            Store.class.getClassLoader(),
+            new Class<?>[] {Store.class},
+            (_, method, arguments) -> {
+              Object answer = method.invoke(store, arguments);
+              return method.getName().equals("putIf") && ((String) arguments[0]).startsWith("logs/")
+                  ? ((CompletableFuture<?>) answer)
+                      .thenCombineAsync(afterLogPut.get(), (result, _) -> result, loop)
+                  : answer;
+            });
   }
 
   private String url(int node) {
@@ -184,7 +216,7 @@ public final class KafkaCluster implements AutoCloseable {
                 tls,
                 tokens,
                 false),
-            _ -> store);
+            this::storeFor);
     servers.add(server);
     server.start(new KafkaListener(address(kafkaPort(node))));
   }

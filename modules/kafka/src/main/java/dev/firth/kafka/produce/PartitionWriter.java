@@ -40,6 +40,7 @@ final class PartitionWriter {
   private final TableName table;
   private final int partition;
   private final Allowance allowance;
+  private final DeferredRefusals refusals = new DeferredRefusals();
 
   /** Completes once the latest batch has been submitted or refused. */
   private CompletableFuture<?> turn = Futures.done();
@@ -97,6 +98,7 @@ final class PartitionWriter {
           new FirthException(ErrorCode.NOT_OWNER, "Look the partition's leader up again"));
     }
 
+    boolean idempotent = batch.isIdempotent();
     int bytes = batch.body().remaining();
     long arrivedMs = intake.nowMs();
     waiting++;
@@ -108,14 +110,37 @@ final class PartitionWriter {
                 (_, error) -> {
                   waiting--;
                   waitingBytes -= bytes;
-                  return error != null && answer.completeExceptionally(Futures.cause(error));
+                  Throwable cause = error == null ? null : Futures.cause(error);
+                  if (cause != null && idempotent && !isRetriable(cause)) {
+                    refuseAfter(previous, start, cause, answer);
+                  } else if (cause != null) {
+                    answer.completeExceptionally(cause);
+                  }
+                  return true;
                 });
     return answer;
   }
 
+  private void refuseAfter(
+      CompletableFuture<Long> previous,
+      Batch.Start batch,
+      Throwable refusal,
+      CompletableFuture<Long> answer) {
+    Runnable refuse = () -> answer.completeExceptionally(refusals.answerTo(batch, refusal));
+    Futures.on(
+        previous,
+        _ -> refuse.run(),
+        error -> {
+          if (!isRetriable(error)) {
+            refuse.run();
+          }
+        });
+  }
+
   private void noteFailure(Batch.Start batch, Throwable error) {
-    if (awaitedRetry == null && isRetriable(error)) {
-      awaitedRetry = batch;
+    if (isRetriable(error)) {
+      refusals.retrying(batch);
+      awaitedRetry = awaitedRetry == null ? batch : awaitedRetry;
     }
   }
 

@@ -44,6 +44,8 @@ import org.junit.jupiter.api.Timeout;
 class ProduceTest {
   private static final short VERSION = 9;
   private static final Map<String, String> BY_PRODUCER = Map.of("firth.bucketing", "producer");
+  private static final List<Errors> RETRIED =
+      List.of(Errors.REQUEST_TIMED_OUT, Errors.NOT_LEADER_OR_FOLLOWER);
   private static KafkaCluster cluster;
 
   @BeforeAll
@@ -181,15 +183,17 @@ class ProduceTest {
     ByteBuffer bytes = new ProduceRequest(request, VERSION).serializeWithHeader(header);
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.kafkaPort(node))) {
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-      out.writeInt(bytes.remaining());
-      out.write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
-      DataInputStream in = new DataInputStream(socket.getInputStream());
-      ByteBuffer reply = ByteBuffer.wrap(in.readNBytes(in.readInt()));
-      var response = (ProduceResponseData) AbstractResponse.parseResponse(reply, header).data();
-      var answer = response.responses().iterator().next().partitionResponses().getFirst();
-      return answer.errorCode() == Errors.REQUEST_TIMED_OUT.code()
-          ? send(node, topic, batch)
-          : answer;
+      while (true) {
+        out.writeInt(bytes.remaining());
+        out.write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
+        DataInputStream in = new DataInputStream(socket.getInputStream());
+        ByteBuffer reply = ByteBuffer.wrap(in.readNBytes(in.readInt()));
+        var response = (ProduceResponseData) AbstractResponse.parseResponse(reply, header).data();
+        var answer = response.responses().iterator().next().partitionResponses().getFirst();
+        if (!RETRIED.contains(Errors.forCode(answer.errorCode()))) {
+          return answer;
+        }
+      }
     }
   }
 }
