@@ -1,5 +1,7 @@
 package dev.firth.rows;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.Descriptors.Descriptor;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
@@ -251,7 +253,10 @@ public final class RowSchema {
     return true;
   }
 
-  /** Whether every row's key is the one that the text spells. The rows need not be checked yet. */
+  /**
+   * Whether every row's key is the one that the text spells, as is any that it has for Kafka's
+   * consumers. The rows need not be checked yet.
+   */
   public boolean allKeysEqual(ByteBuffer rows, int rowCount, String key) {
     if (!isKeyed()) {
       return false;
@@ -263,14 +268,23 @@ public final class RowSchema {
       return false;
     }
     ByteBuffer wanted = expected.view();
+    int recordKey = rules.producersChooseBuckets() ? row.indexOf(KafkaColumns.KEY) : -1;
+    Bytes asRecordKey = new Bytes(0);
+    if (recordKey >= 0) {
+      byte[] text = key.getBytes(UTF_8);
+      asRecordKey.putVarint(text.length);
+      asRecordKey.put(text);
+    }
     ByteBuffer bytes = RowBytes.littleEndian(rows);
     RowChecker checker = new RowChecker(row, bytes);
     int at = bytes.position();
     for (int i = 0; i < rowCount; i++) {
       try {
         int end = checker.check(at);
-        int keyAt = keyAt(bytes, at);
-        if (!bytes.slice(keyAt, RowBytes.skip(key(), bytes, keyAt) - keyAt).equals(wanted)) {
+        int recordKeyAt = recordKey < 0 ? -1 : RowBytes.find(row, bytes, at, recordKey);
+        if (!valueAt(keyIndex, bytes, keyAt(bytes, at)).equals(wanted)
+            || (recordKeyAt >= 0
+                && !valueAt(recordKey, bytes, recordKeyAt).equals(asRecordKey.view()))) {
           return false;
         }
         at = end;
@@ -279,6 +293,10 @@ public final class RowSchema {
       }
     }
     return true;
+  }
+
+  private ByteBuffer valueAt(int column, ByteBuffer rows, int at) {
+    return rows.slice(at, RowBytes.skip(row.children[column], rows, at) - at);
   }
 
   public Schema schema() {

@@ -1,13 +1,11 @@
 package dev.firth.kafka.produce;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.kafka.net.Call;
 import dev.firth.rows.Conversion;
 import dev.firth.rows.Decompressor;
-import dev.firth.rows.KafkaRows;
 import dev.firth.rows.WriteRules;
 import dev.firth.runtime.Futures;
 import dev.firth.server.ingest.Intake;
@@ -131,13 +129,7 @@ final class BatchConverter {
   private CompletableFuture<Converted> convert(Records records, Target target, boolean mayAdd) {
     Sent sent = new Sent(WriteId.of(id), call.caller(), records.bytes(), _ -> records.asRows());
     return intake
-        .convert(
-            records.bytes(),
-            () -> {
-              requireOwnKeys(records);
-              return sent.convert(target, mayAdd).in(partition);
-            },
-            io)
+        .convert(records.bytes(), () -> sent.convert(target, mayAdd).in(partition), io)
         .thenApply(write -> new Converted(write, batch.isIdempotent() ? records.digest() : 0))
         .exceptionallyCompose(
             error -> {
@@ -149,19 +141,6 @@ final class BatchConverter {
               }
               return CompletableFuture.failedFuture(cause);
             });
-  }
-
-  /** The rows' bucket keys are checked as in any write, but consumers see the records' keys. */
-  private void requireOwnKeys(Records records) {
-    if (call.caller().key() instanceof String key) {
-      byte[] own = key.getBytes(UTF_8);
-      for (KafkaRows.Message record : records) {
-        if (record.key() != null && !records.hasKey(record, own)) {
-          throw new FirthException(
-              ErrorCode.FORBIDDEN, "The token may write only records whose key is '" + key + "'");
-        }
-      }
-    }
   }
 
   private CompletableFuture<Converted> addColumns(Records records, Target target, Sent sent) {

@@ -11,7 +11,6 @@ import dev.firth.wire.FirthException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -52,12 +51,6 @@ final class Records implements Iterable<Message> {
   Conversion.Source asRows() {
     int growth = ROW_GROWTH_BYTES * Math.min(count, bytes() / ROW_GROWTH_BYTES);
     return KafkaRows.of(body.array(), this, bytes() + growth);
-  }
-
-  /** Whether the record has exactly this key. */
-  boolean hasKey(Message record, byte[] key) {
-    return record.key() instanceof Span its
-        && Arrays.equals(body.array(), its.from(), its.to(), key, 0, key.length);
   }
 
   @Override

@@ -62,6 +62,20 @@ class ProducerTokensTest {
     assertForbidden(token, "fleet.keyless", "r1", "{}");
   }
 
+  /** Consumers get that column as the record's key. */
+  @Test
+  void norCanItGiveAnotherKeyThroughFirthsOwnClient() throws Exception {
+    cluster.createTable("fleet.mixed", "robot string, _key string", KEYED);
+    try (var client = cluster.connect(token(Scope.WRITE, "r1"))) {
+      var table = client.table("fleet.mixed");
+      table.write("r1:1", List.of(Map.of("robot", "r1"))).get();
+      table.write("r1:2", List.of(Map.of("robot", "r1", "_key", "r1"))).get();
+      var _ = table.write("r1:3", List.of(Map.of("robot", "r1", "_key", "r2")));
+      assertThatThrownBy(client::flush)
+          .hasMessageContaining("may write only rows whose key is 'r1'");
+    }
+  }
+
   @Test
   void aRateSlowsTheProducerAndLosesNothing() throws Exception {
     cluster.send("PUT", "/api/access/rates/namespace/lab", "{\"bytes_per_second\": 100000}");
