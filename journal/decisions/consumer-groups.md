@@ -27,6 +27,10 @@ Fencing by generation is not enough when a group survives a failover. A commit o
 So a commit or join that arrives before its node has won the takeover is answered `COORDINATOR_LOAD_IN_PROGRESS`, and a member's commit from an older connection is refused.
 A client that is no member has no identity, so only the first rule protects it. Neither stops a commit that the network delivers after the group has come back to the same node, and before the member's next commit there.
 
+At first connections were compared only within one node. Behind one address, a member that leaves a hung node goes on through another, and the hung one forwards its commit on waking. In a story, that turned 9 back to 7.
+Connections to different nodes are now ordered by when they were opened, on the cluster's clock. Ordering them by first sight needs no clock, but takes a connection whose only commit was the late one for the newest.
+A clock that is set back between the two connections leaves that gap open, and rows are then read again. Behind one address, a client that is no member still has it.
+
 At first the takeover rule also refused a KIP-848 member's leaving. I noticed that while looking into the audit's long waits, and exempted it.
 
 ## Do the tests see a missing safeguard?

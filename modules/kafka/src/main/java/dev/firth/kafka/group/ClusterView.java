@@ -10,6 +10,9 @@ interface ClusterView {
   /** This node's current incarnation. */
   String self();
 
+  /** The time of day that all nodes share. */
+  long wallMs();
+
   /** The nodes that seem well and have a Kafka port. */
   List<Member> candidates();
 

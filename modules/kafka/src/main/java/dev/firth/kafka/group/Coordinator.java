@@ -80,6 +80,10 @@ final class Coordinator {
     return group;
   }
 
+  long wallMs() {
+    return cluster.wallMs();
+  }
+
   long bytes() {
     return stored.bytes();
   }

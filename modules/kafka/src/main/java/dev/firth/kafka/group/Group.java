@@ -132,7 +132,7 @@ final class Group {
   }
 
   /** Throws unless offsets may be committed so. A client that is no member gives generation -1. */
-  void requireMayCommit(Sender sender, OffsetCommitRequestData request) {
+  void requireMayCommit(Sender sender, OffsetCommitRequestData request, long wallMs) {
     requireAccess(sender, request.memberId());
     if (request.generationIdOrMemberEpoch() < 0 && members().isEmpty()) {
       return;
@@ -143,7 +143,7 @@ final class Group {
     // Commits have no sequence numbers. One that the network has held up on a connection that the
     // member has since given up would undo later ones.
     if (links.get(request.memberId()) instanceof Sender.Link newest
-        && sender.link().isOlderThan(newest)) {
+        && sender.link().isOlderThan(newest, wallMs)) {
       throw new StaleConnectionException();
     }
     links.put(request.memberId(), sender.link());

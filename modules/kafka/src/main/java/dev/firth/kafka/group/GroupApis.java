@@ -35,6 +35,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 public final class GroupApis {
   private final Loop loop;
   private final Brokers brokers;
+  private final ClusterView cluster;
   private final Groups groups;
   private final GroupList list;
   private final Forwarding forwarding;
@@ -45,7 +46,7 @@ public final class GroupApis {
     this.brokers = brokers;
     // Consumers can ask at will, so a store that throttles serves writes and commits first.
     Storage storage = services.node().storage().at(Priority.READER);
-    ClusterView cluster = new NodeView(services.node());
+    cluster = new NodeView(services.node());
     groups = new Groups(loop, storage, cluster);
     list = new GroupList(loop, storage, this::lists);
     forwarding = new Forwarding(loop, services.peers(), cluster, groups);
@@ -134,7 +135,8 @@ public final class GroupApis {
         requireNonNullElse(call.clientId(), ""),
         call.session().clientHost(),
         call.caller(),
-        new Sender.Link(process, call.session().number()));
+        new Sender.Link(
+            process, call.session().number(), cluster.wallMs() - call.session().ageMs()));
   }
 
   private boolean lists(String group) {

@@ -24,6 +24,11 @@ record NodeView(Node node) implements ClusterView {
   }
 
   @Override
+  public long wallMs() {
+    return node.wallMs();
+  }
+
+  @Override
   public List<Member> candidates() {
     return node.healthy().stream().filter(member -> member.kafka() != null).toList();
   }

@@ -49,12 +49,16 @@ final class OffsetRequests {
             coordinator.apply(
                 topics.lookUp(
                     sender, request.topics().stream().map(OffsetCommitRequestTopic::name)),
-                found -> commit(coordinator.group(), sender, request, found)));
+                found -> commit(coordinator, sender, request, found)));
   }
 
   private static OffsetCommitResponseData commit(
-      Group group, Sender sender, OffsetCommitRequestData request, Map<String, Topic> found) {
-    group.requireMayCommit(sender, request);
+      Coordinator coordinator,
+      Sender sender,
+      OffsetCommitRequestData request,
+      Map<String, Topic> found) {
+    Group group = coordinator.group();
+    group.requireMayCommit(sender, request, coordinator.wallMs());
     OffsetCommitResponseData answer = new OffsetCommitResponseData();
     for (OffsetCommitRequestTopic asked : request.topics()) {
       var results = new OffsetCommitResponseTopic().setName(asked.name());

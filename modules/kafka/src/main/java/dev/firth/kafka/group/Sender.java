@@ -8,10 +8,16 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Who sent a request, in which version, and over which connection. */
 record Sender(short version, String clientId, String host, Access access, Link link) {
-  /** A connection to a process, whose later connections have higher numbers. */
-  record Link(String process, long number) {
-    boolean isOlderThan(Link other) {
-      return process.equals(other.process) && number < other.number;
+  /**
+   * A connection to a process, whose later connections have higher numbers. Those to different
+   * processes are ordered by the cluster's time of day.
+   */
+  record Link(String process, long number, long openedMs) {
+    boolean isOlderThan(Link other, long wallMs) {
+      // A time that is still to come is from before the clock was set back.
+      return process.equals(other.process)
+          ? number < other.number
+          : openedMs < other.openedMs && other.openedMs <= wallMs;
     }
   }
 

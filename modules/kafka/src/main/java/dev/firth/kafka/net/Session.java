@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -16,6 +17,7 @@ public final class Session {
   private static final AtomicLong OPENED = new AtomicLong();
 
   private final long number = OPENED.incrementAndGet();
+  private final long openedNs = System.nanoTime();
   private final Channel channel;
   private final Runnable resumed;
   private final Map<Class<?>, Object> states = new ConcurrentHashMap<>();
@@ -29,6 +31,11 @@ public final class Session {
   /** Higher for each connection that this process has opened later. */
   public long number() {
     return number;
+  }
+
+  /** How long ago it was opened. */
+  public long ageMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNs);
   }
 
   /** The connection's thread. */

@@ -112,6 +112,30 @@ class CommittedOffsetsTest extends GroupStories {
     assertThat(cluster.offsets(node, 0)).containsExactly(9L);
   }
 
+  /**
+   * Behind one address, a member that leaves a hung node reaches its coordinator through another.
+   */
+  @Test
+  void aLateCommitThatAPausedNodeForwardsUndoesNothing() {
+    JoinGroupResponseData member = joinAlone();
+    var late = commit(member, 0, 7);
+    Sender paused = sender(late, Access.OPEN, new Sender.Link("paused", 2, loop.wallMs() - 9_000));
+    Sender other = sender(late, Access.OPEN, new Sender.Link("other", 1, loop.wallMs()));
+    assertThat(cluster.error(node, other, commit(member, 0, 9))).isEqualTo(Errors.NONE);
+    Errors answer = cluster.error(node, paused, late);
+    assertThat(cluster.offsets(node, 0)).containsExactly(9L);
+    assertThat(answer).isEqualTo(Errors.NOT_COORDINATOR);
+  }
+
+  @Test
+  void aClockThatIsSetBackLocksNoMemberOut() {
+    var commit = commit(joinAlone(), 0, 7);
+    Sender before = sender(commit, Access.OPEN, new Sender.Link("a", 1, loop.wallMs() + 600_000));
+    Sender after = sender(commit, Access.OPEN, new Sender.Link("b", 1, loop.wallMs()));
+    assertThat(cluster.error(node, before, commit)).isEqualTo(Errors.NONE);
+    assertThat(cluster.error(node, after, commit)).isEqualTo(Errors.NONE);
+  }
+
   @Test
   void aCommitIsToldToRetryInTimeWhileTheStoreIsOut() {
     accept(commit(0, 1));

@@ -47,7 +47,11 @@ final class Requests {
   private Requests() {}
 
   static Sender sender(ApiMessage request, Access access, long connection) {
-    return new Sender(version(request), "client", "host", access, new Sender.Link("", connection));
+    return sender(request, access, new Sender.Link("", connection, 0));
+  }
+
+  static Sender sender(ApiMessage request, Access access, Sender.Link link) {
+    return new Sender(version(request), "client", "host", access, link);
   }
 
   private static short version(ApiMessage message) {
