@@ -1,5 +1,6 @@
 package dev.firth.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.runtime.ManualLoop;
@@ -29,6 +30,9 @@ final class CopiedTableTest {
 
     assertThatThrownBy(() -> copy.write("events", "w:2", "{'n': 2}"))
         .hasMessageContaining("is a copy");
+    assertThat(copy.damage())
+        .map(damage -> String.valueOf(damage.table()))
+        .containsOnly("fleet.events");
   }
 
   /** The same objects, under another root. */

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.cluster.NodeStatus;
 import dev.firth.rows.BucketRows;
 import dev.firth.rows.EncodedFile;
 import dev.firth.rows.JsonRows;
@@ -68,6 +69,10 @@ final class LoneNode {
             new Environment(loop, store, loop, store, new NoPeers(), allocator),
             new NodeSettings(name, name, name, 64 << 20, 1 << 20, 16 << 20, Map.of(), GRACE_MS));
     loop.await(node.start());
+  }
+
+  List<NodeStatus.Damage> damage() {
+    return node.status().damage();
   }
 
   void drain() {

@@ -22,33 +22,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ManyTablesStoriesTest {
   private static final int TABLES = 800;
   private static final int WANTED = 3;
+  private static final String HEIR = "node-3";
 
   private Story story;
+  private final List<String> records = new ArrayList<>();
   private final List<Request> requests = new ArrayList<>();
 
   @ParameterizedTest
   @ValueSource(longs = 1)
   void waitingWritesPassTheOtherTablesWhichShareTheirRequests(long seed) {
-    story = new Story(seed, 1);
-    Host owner = leaveOneNode();
-    List<Stream> streams = createTables();
-    List<Write> earlier = streams.stream().map(story::send).toList();
-    earlier.forEach(write -> story.until(write::acknowledged));
-    Host heir = story.rig.start("node-3");
-    story.until(heir::started);
-    story.world.run(1_000);
-    story.rig.store().intercept(exchange -> !requests.add(exchange.request()));
-
-    story.faults.crash(owner, FOREVER);
-    List<Stream> wanted = streams.subList(0, WANTED);
-    wanted.forEach(stream -> story.send(stream.via(heir.name())));
+    List<Stream> streams = loseTheOwner(seed);
+    streams.subList(0, WANTED).forEach(stream -> story.send(stream.via(HEIR)));
 
     story.world.run(6_000);
     List<String> claims =
         requests.stream().filter(r -> Step.of(r) == Step.CLAIM).map(Request::key).toList();
     for (int i = 0; i < WANTED; i++) {
-      String record = BucketRecords.key(story.load(Admin.name("t" + i)).ref(), 0);
-      assertThat(claims.indexOf(record)).as("buckets handed on before it").isBetween(0, TABLES / 8);
+      assertThat(claims.indexOf(records.get(i)))
+          .as("buckets handed on before it")
+          .isBetween(0, TABLES / 8);
     }
     assertThat(count(Step.CLAIM)).isGreaterThanOrEqualTo(TABLES);
     assertThat(count(Step.IDS)).as("packs of write IDs").isLessThan(TABLES / 8);
@@ -57,6 +49,35 @@ class ManyTablesStoriesTest {
         .as("reads of the buckets' marks")
         .hasSizeLessThan(TABLES + TABLES / 8);
     story.end();
+  }
+
+  /** Hundreds of claims would otherwise land while a write's own segment is being stored. */
+  @ParameterizedTest
+  @ValueSource(longs = 1)
+  void theyAreAcknowledgedWhileNoOtherBucketCanBeHandedOn(long seed) {
+    List<Stream> streams = loseTheOwner(seed);
+    List<Integer> wanted = List.of(0, TABLES / 2, TABLES - 1);
+    List<String> free = wanted.stream().map(records::get).toList();
+    story.faults.hold(r -> Step.of(r) == Step.CLAIM && !free.contains(r.key()), 2_100);
+    List<Write> writes = wanted.stream().map(i -> story.send(streams.get(i).via(HEIR))).toList();
+
+    story.world.run(2_000);
+
+    assertThat(writes).allMatch(Write::acknowledged);
+    story.end();
+  }
+
+  private List<Stream> loseTheOwner(long seed) {
+    story = new Story(seed, 1);
+    Host owner = leaveOneNode();
+    List<Stream> streams = createTables();
+    List<Write> earlier = streams.stream().map(story::send).toList();
+    earlier.forEach(write -> story.until(write::acknowledged));
+    story.until(story.rig.start(HEIR)::started);
+    story.world.run(1_000);
+    story.rig.store().intercept(exchange -> !requests.add(exchange.request()));
+    story.faults.crash(owner, FOREVER);
+    return streams;
   }
 
   private Host leaveOneNode() {
@@ -72,9 +93,9 @@ class ManyTablesStoriesTest {
     List<TableName> names = IntStream.range(0, TABLES).mapToObj(i -> Admin.name("t" + i)).toList();
     names.forEach(name -> admin.createWithDefaultRetention(name, 1));
     story.until(admin::idle);
-    return names.stream()
-        .map(name -> new Stream(story.rig.clients(), story.load(name), 0, true))
-        .toList();
+    var tables = names.stream().map(story::load).toList();
+    tables.forEach(table -> records.add(BucketRecords.key(table.ref(), 0)));
+    return tables.stream().map(table -> new Stream(story.rig.clients(), table, 0, true)).toList();
   }
 
   private long count(Step step) {
