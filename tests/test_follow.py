@@ -1,5 +1,6 @@
 """Follows tables by offset over HTTP, on real processes."""
 
+import json
 import os
 import signal
 import threading
@@ -16,6 +17,8 @@ import all_types
 import firth
 from dev_cluster import DevCluster, dev_cluster, eventually
 from follower import ARROW, read, read_from_any
+from test_backup import keys
+from test_damage import get, put
 
 SCHEMA = pa.schema([("robot", pa.string()), ("n", pa.int32())])
 
@@ -179,3 +182,32 @@ def test_followers_get_the_tables_rows_through_a_pause_a_kill_and_a_doubling(
 
     in_order = stored.sort_by([("_bucket", "ascending"), ("_offset", "ascending")])
     assert [row for rows in seen for row in rows] == in_order.to_pylist()
+
+
+def test_a_key_keeps_its_order_through_a_doubling_that_an_earlier_release_made(
+    tmp_path: Path,
+) -> None:
+    table = "depot.old"
+    with dev_cluster(tmp_path, nodes=1) as cluster:
+        cluster.catalog().create_namespace("depot")
+        create(cluster, table, buckets=4)
+        for n in range(2):
+            write(cluster, table, f"w:{n}", [{"robot": f"r{i}", "n": n} for i in range(64)])
+            cluster.firth("table", "alter", table, "--buckets", "8")
+        cluster.read(table, 128)
+        offsets = f"/api/tables/{table}/offsets?at=earliest"
+        listed = cluster.request("GET", offsets)[1]
+
+        node = cluster.nodes[0]
+        node.stop()
+        (key,) = (key for key in keys(cluster) if key.startswith("catalog/tables/"))
+        head = json.loads(get(cluster, key))
+        del head["table"]["progress"]["starts"], head["crc32c"]
+        put(cluster, key, json.dumps(head).encode())
+
+        with cluster.serving(node.name, int(node.http.rpartition(":")[2])):
+            with firth.Client(cluster.url) as client, client.follow(table, "earliest") as follower:
+                rows = [next(follower) for _ in range(128)]
+            for robot in {row["robot"] for row in rows}:
+                assert [row["n"] for row in rows if row["robot"] == robot] == [0, 1]
+            assert cluster.request("GET", offsets)[1] == listed

@@ -21,6 +21,12 @@ public interface CommittedRows {
    */
   CompletableFuture<BucketPage> read(TableRef table, int bucket, long offset, int maxBytes);
 
+  /**
+   * As {@link StreamTable#start}, also where only the files show it. It is then 0 once the history
+   * no longer reaches back to the doubling.
+   */
+  CompletableFuture<Long> start(TableRef table, int bucket);
+
   /** The lowest offset that can be read. It is never below {@link StreamTable#start}. */
   CompletableFuture<Long> earliest(TableRef table, int bucket);
 

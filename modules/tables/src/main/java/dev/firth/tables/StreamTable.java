@@ -75,7 +75,15 @@ public record StreamTable(
         && layout.buckets() == other.layout.buckets();
   }
 
+  public StreamTable withStarts(List<Long> others) {
+    return with(layout, others);
+  }
+
   public StreamTable with(StreamLayout other) {
+    return with(other, starts);
+  }
+
+  private StreamTable with(StreamLayout other, List<Long> itsStarts) {
     return new StreamTable(
         ref,
         other,
@@ -85,7 +93,7 @@ public record StreamTable(
         doubling,
         inferredColumns,
         minOwners,
-        starts);
+        itsStarts);
   }
 
   /** Whether it starts on several nodes. */

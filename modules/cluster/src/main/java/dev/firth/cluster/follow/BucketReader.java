@@ -47,6 +47,9 @@ public interface BucketReader {
    */
   Optional<String> ownerUrl(TableRef table, int bucket);
 
+  /** The same table, with the starts of buckets that its head lacks, as found in its files. */
+  CompletableFuture<StreamTable> withStarts(StreamTable table);
+
   /** The lowest offset that can be read. */
   CompletableFuture<Long> earliest(TableRef table, int bucket);
 

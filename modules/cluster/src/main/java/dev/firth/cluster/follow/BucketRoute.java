@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.directory.Directory;
 import dev.firth.runtime.Futures;
+import dev.firth.tables.CommittedRows;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +22,7 @@ final class BucketRoute {
   private final Supplier<OwnerFinder> finder;
   private final Map<Long, CompletableFuture<Availability>> longWaits = new HashMap<>();
   private @Nullable Owner owner;
+  private @Nullable CompletableFuture<Long> start;
   private long filesBelow;
   private long end;
 
@@ -46,6 +48,13 @@ final class BucketRoute {
   /** Takes in the committed offset of a head that has just been read. A restore may lower it. */
   void filesEndAt(long committed) {
     filesBelow = Math.min(filesBelow, committed);
+  }
+
+  CompletableFuture<Long> start(CommittedRows files) {
+    if (start == null || start.isCompletedExceptionally()) {
+      start = files.start(table.ref(), bucket);
+    }
+    return start;
   }
 
   Optional<String> remoteOwnerUrl() {

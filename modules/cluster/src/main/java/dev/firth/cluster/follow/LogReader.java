@@ -30,7 +30,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Reads buckets' logs on the node that a follower has asked. It reads committed rows itself, and
@@ -86,6 +88,22 @@ public final class LogReader implements BucketReader {
           Read read = new Read(route, offset, bytes, untilMs, waitMs != NO_WAIT, abandoned);
           return route.isInFiles(offset) ? fromFiles(read) : fromOwner(read);
         });
+  }
+
+  @Override
+  public CompletableFuture<StreamTable> withStarts(StreamTable table) {
+    int buckets = table.layout().buckets();
+    IntPredicate unrecorded = bucket -> table.parent(bucket) >= 0 && table.start(bucket) == 0;
+    if (IntStream.range(0, buckets).noneMatch(unrecorded)) {
+      return completedFuture(table);
+    }
+    return Futures.map(
+            IntStream.range(0, buckets).boxed().toList(),
+            bucket ->
+                unrecorded.test(bucket)
+                    ? offset(table.ref(), bucket, route -> route.start(committed))
+                    : completedFuture(table.start(bucket)))
+        .thenApply(table::withStarts);
   }
 
   @Override

@@ -171,6 +171,11 @@ class CursorsTest {
 
   private final class Reader implements BucketReader {
     @Override
+    public CompletableFuture<StreamTable> withStarts(StreamTable known) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<StreamTable> table(TableName name) {
       return completedFuture(CursorsTest.this.table());
     }

@@ -109,7 +109,10 @@ final class FollowApi {
             inTable(
                     name,
                     position.tableUuid(),
-                    known -> withBuckets(known, position).thenCompose(read))
+                    known ->
+                        withBuckets(known, position)
+                            .thenCompose(reader::withStarts)
+                            .thenCompose(read))
                 .thenCompose(
                     found -> {
                       caller.require(Scope.READ, name);
@@ -131,6 +134,7 @@ final class FollowApi {
     Position at = timeIn(request);
     return reader
         .table(name)
+        .thenCompose(reader::withStarts)
         .thenCompose(
             table ->
                 Futures.map(

@@ -69,6 +69,11 @@ public final class Replay implements CommittedRows {
   }
 
   @Override
+  public CompletableFuture<Long> start(TableRef ref, int bucket) {
+    return ask(ref, bucket, Search::start);
+  }
+
+  @Override
   public CompletableFuture<Long> earliest(TableRef ref, int bucket) {
     return ask(ref, bucket, Search::earliest);
   }

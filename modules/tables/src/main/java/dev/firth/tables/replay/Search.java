@@ -76,6 +76,12 @@ final class Search {
     return orElse(spans, () -> missing(offset));
   }
 
+  CompletableFuture<Long> start() {
+    return timeline.hidesStart(bucket)
+        ? earliest()
+        : completedFuture(timeline.table().start(bucket));
+  }
+
   CompletableFuture<Long> earliest() {
     return timeline.hidesStart(bucket)
         ? firstRow(timeline.appends(bucket, 0), Long.MIN_VALUE)
