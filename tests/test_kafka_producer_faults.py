@@ -114,7 +114,10 @@ def test_no_record_is_lost_doubled_or_reordered(tmp_path: Path) -> None:
         producers = Producers(cluster)
         with producers.running():
             producers.await_progress()
-            with first_owner(cluster).paused():
+            paused = first_owner(cluster)
+            # A node that has just woken refuses changes, as their senders may have given up.
+            cluster.url = next(node.http for node in cluster.nodes if node != paused)
+            with paused.paused():
                 producers.await_progress()
             cluster.firth("table", "alter", TABLE, "--widen", "n long", "--buckets", "8")
             producers.await_progress()
