@@ -191,9 +191,9 @@ def test_a_key_keeps_its_order_through_a_doubling_that_an_earlier_release_made(
     with dev_cluster(tmp_path, nodes=1) as cluster:
         cluster.catalog().create_namespace("depot")
         create(cluster, table, buckets=4)
-        for n in range(2):
-            write(cluster, table, f"w:{n}", [{"robot": f"r{i}", "n": n} for i in range(64)])
-            cluster.firth("table", "alter", table, "--buckets", "8")
+        write(cluster, table, "w:0", [{"robot": f"r{i}", "n": 0} for i in range(64)])
+        cluster.firth("table", "alter", table, "--buckets", "8")
+        write(cluster, table, "w:1", [{"robot": f"r{i}", "n": 1} for i in range(64)])
         cluster.read(table, 128)
         offsets = f"/api/tables/{table}/offsets?at=earliest"
         listed = cluster.request("GET", offsets)[1]
