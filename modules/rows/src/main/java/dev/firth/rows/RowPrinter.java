@@ -4,26 +4,29 @@ import dev.firth.rows.arrow.StreamWriter;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.RowBytes;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 
-/** Turns rows in their table's current schema into the body of an answer to a follower. */
+/**
+ * Turns rows in their table's current schema into the body of an answer to a follower. Used once.
+ */
 public final class RowPrinter {
   /**
    * No row is begun past this size. A null takes a bit in a row, and may take 100 bytes in JSON.
    */
   private static final int FULL_BYTES = 16 << 20;
 
-  /** The largest row fits even if each of its bytes is a control character, which takes six. */
-  private static final int MAX_JSON_BYTES = 128 << 20;
+  private static final int RESERVE_STEP_BYTES = 32 << 10;
 
   private static final Field POSITION =
       Field.row(
@@ -46,49 +49,112 @@ public final class RowPrinter {
     int add(ByteBuffer rows, int at, int bucket, long offset);
   }
 
-  private RowPrinter() {}
+  private record Output(Sink sink, Supplier<byte[]> body) {}
 
-  public static Printed jsonLines(StreamLayout layout, List<LoggedRows> runs) {
-    Bytes text = new Bytes(Math.toIntExact(RowRuns.bytes(runs) * 3 / 2), MAX_JSON_BYTES);
-    JsonRowWriter writer =
-        new JsonRowWriter(layout.row(layout.schemaId()), Set.of(), appendingTo(text));
-    return print(runs, writer::writeLine, text::size, text::toArray);
+  private final Field row;
+  private final List<LoggedRows> runs;
+  private final int maxBytes;
+  private final LongConsumer reserve;
+  private long size;
+  private long reserved;
+  private long printedRows;
+
+  /**
+   * {@code reserve} hears the size that the body is about to reach, and may refuse it by throwing.
+   * The body then ends before that row, as it does at {@code maxBytes}. Printing fails only if that
+   * is the first row.
+   */
+  public RowPrinter(
+      StreamLayout layout, List<LoggedRows> runs, int maxBytes, LongConsumer reserve) {
+    this.row = layout.row(layout.schemaId());
+    this.runs = runs;
+    this.maxBytes = maxBytes;
+    this.reserve = reserve;
   }
 
-  public static Printed arrow(StreamLayout layout, List<LoggedRows> runs) {
-    StreamWriter writer = new StreamWriter(layout.row(layout.schemaId()), POSITION);
+  public Printed jsonLines() {
+    return print(
+        () -> {
+          Bytes text = new Bytes(Math.toIntExact(RowRuns.bytes(runs) * 3 / 2), maxBytes);
+          JsonRowWriter writer = new JsonRowWriter(row, Set.of(), appendingTo(text));
+          return new Output(writer::writeLine, text::toArray);
+        });
+  }
+
+  public Printed arrow() {
     ByteBuffer position =
         ByteBuffer.allocate(1 + Integer.BYTES + Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    Sink sink =
-        (rows, at, bucket, offset) ->
-            writer.add(rows, at, position.clear().put((byte) 0b11).putInt(bucket).putLong(offset));
-    return print(runs, sink, writer::bodyBytes, writer::finish);
+    return print(
+        () -> {
+          StreamWriter writer = new StreamWriter(row, POSITION, this::growBy);
+          Sink sink =
+              (rows, at, bucket, offset) ->
+                  writer.add(
+                      rows, at, position.clear().put((byte) 0b11).putInt(bucket).putLong(offset));
+          return new Output(sink, writer::finish);
+        });
   }
 
-  private static Printed print(
-      List<LoggedRows> runs, Sink sink, LongSupplier size, Supplier<byte[]> body) {
+  static FirthException tooLarge(LoggedRows first, int maxBytes, String how) {
+    return new FirthException(
+        ErrorCode.TOO_LARGE,
+        "The row at offset %d of bucket %d takes over %d bytes %s"
+            .formatted(first.offset(), first.bucket(), maxBytes, how));
+  }
+
+  private Printed print(Supplier<Output> outputs) {
+    try {
+      return print(outputs.get(), Long.MAX_VALUE);
+    } catch (FirthException refusal) {
+      if (printedRows == 0) {
+        throw refusal;
+      }
+      // Half a row cannot be taken back.
+      return print(outputs.get(), printedRows);
+    }
+  }
+
+  private Printed print(Output output, long mostRows) {
+    size = 0;
+    printedRows = 0;
     for (LoggedRows run : runs) {
       ByteBuffer rows = RowBytes.littleEndian(run.bytes());
       int at = rows.position();
       for (long offset = run.offset(); offset < run.endOffset(); offset++) {
-        if (size.getAsLong() >= FULL_BYTES) {
-          return new Printed(body.get(), offset, run.bucket());
+        if (size >= FULL_BYTES || printedRows == mostRows) {
+          return new Printed(output.body().get(), offset, run.bucket());
         }
-        at = sink.add(rows, at, run.bucket(), offset);
+        at = output.sink().add(rows, at, run.bucket(), offset);
+        printedRows++;
       }
     }
-    return new Printed(body.get(), Long.MAX_VALUE, -1);
+    return new Printed(output.body().get(), Long.MAX_VALUE, -1);
   }
 
-  private static OutputStream appendingTo(Bytes text) {
+  private void growBy(int bytes) {
+    size += bytes;
+    if (size > maxBytes) {
+      throw tooLarge(
+          runs.getFirst(),
+          maxBytes,
+          "in this format. Read it in the other of JSON and Arrow, from a node with more --memory, or by a query");
+    } else if (size > reserved) {
+      reserve.accept(size + RESERVE_STEP_BYTES);
+      reserved = size + RESERVE_STEP_BYTES;
+    }
+  }
+
+  private OutputStream appendingTo(Bytes text) {
     return new OutputStream() {
       @Override
       public void write(int one) {
+        growBy(1);
         text.putByte(one);
       }
 
       @Override
       public void write(byte[] bytes, int from, int length) {
+        growBy(length);
         text.put(bytes, from, length);
       }
     };

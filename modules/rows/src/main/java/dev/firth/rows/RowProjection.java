@@ -4,6 +4,8 @@ import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
+import dev.firth.wire.FirthException;
+import dev.firth.wire.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,40 +17,70 @@ import java.util.Map;
  * left out, an added one is null, and a promoted one is widened.
  */
 public final class RowProjection {
+  /** Widening at most doubles a row. Only fields added to the structs of a list can do more. */
+  private static final int MAX_BYTES = 2 * Limits.WRITE_BYTES;
+
+  private static final int SPARE_BYTES = 256 << 10;
+
   private final ByteBuffer in;
   private final Bytes out;
 
   private RowProjection(ByteBuffer rows) {
     in = RowBytes.littleEndian(rows);
-    out = new Bytes(in.remaining());
+    out = new Bytes(in.remaining(), MAX_BYTES);
   }
 
   public static boolean areCurrent(StreamLayout layout, List<LoggedRows> runs) {
     return runs.stream().allMatch(run -> run.schemaId() == layout.schemaId());
   }
 
+  /**
+   * The first rows, up to where they have grown {@link #SPARE_BYTES} past twice their size. Each
+   * added column costs every row a bit, so narrow rows can grow a thousandfold.
+   */
   public static List<LoggedRows> toCurrent(StreamLayout layout, List<LoggedRows> runs) {
     Field current = layout.row(layout.schemaId());
     Map<Integer, Field> others = new HashMap<>();
     List<LoggedRows> projected = new ArrayList<>();
+    long spare = SPARE_BYTES;
     for (LoggedRows run : runs) {
-      ByteBuffer bytes = run.bytes();
+      LoggedRows part = run;
       if (run.schemaId() != layout.schemaId()) {
         Field from = others.computeIfAbsent(run.schemaId(), layout::row);
-        bytes = new RowProjection(bytes).rows(from, current, run.rowCount());
+        RowProjection projection = new RowProjection(run.bytes());
+        int count = projection.rows(from, current, run.rowCount(), spare);
+        if (count == 0 && projected.isEmpty()) {
+          throw RowPrinter.tooLarge(run, MAX_BYTES, "in the table's current columns");
+        } else if (count == 0) {
+          break;
+        }
+        part =
+            new LoggedRows(
+                run.bucket(), run.offset(), count, layout.schemaId(), projection.out.fitted());
       }
-      projected.add(
-          new LoggedRows(run.bucket(), run.offset(), run.rowCount(), layout.schemaId(), bytes));
+      projected.add(part);
+      spare += 2L * run.bytes().remaining() - part.bytes().remaining();
+      if (spare <= 0 || part.rowCount() < run.rowCount()) {
+        break;
+      }
     }
     return projected;
   }
 
-  private ByteBuffer rows(Field from, Field to, int count) {
+  /** Returns how many rows it has written. */
+  private int rows(Field from, Field to, int count, long spareBytes) {
     int at = in.position();
-    for (int i = 0; i < count; i++) {
-      at = struct(from, to, at);
+    int done = 0;
+    for (; done < count && out.size() < 2L * (at - in.position()) + spareBytes; done++) {
+      int size = out.size();
+      try {
+        at = struct(from, to, at);
+      } catch (FirthException _) {
+        out.truncate(size); // The row is past MAX_BYTES.
+        break;
+      }
     }
-    return out.fitted();
+    return done;
   }
 
   /** Each of these methods returns the end of the value that it has read. */

@@ -2,12 +2,17 @@ package dev.firth.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
@@ -19,6 +24,7 @@ import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is done to rows on their way to a follower, for tables of random shape. */
 class FollowedRowsTest {
@@ -31,7 +37,7 @@ class FollowedRowsTest {
     StreamLayout layout = layoutOf(table.schema);
     LoggedRows run = run(table.schema, 5, rows(table, 30));
 
-    String lines = new String(RowPrinter.jsonLines(layout, List.of(run)).body(), UTF_8);
+    String lines = new String(printer(layout, List.of(run)).jsonLines().body(), UTF_8);
 
     byte[] written = lines.replaceAll(",\"_bucket\":0,\"_offset\":\\d+}\n", "}\n").getBytes(UTF_8);
     assertThat(JsonRows.parse(RowSchema.of(layout, 0), written, true).getFirst().bytes())
@@ -89,11 +95,71 @@ class FollowedRowsTest {
 
     for (RowPrinter.Printed printed :
         List.of(
-            RowPrinter.jsonLines(layoutOf(schema), runs),
-            RowPrinter.arrow(layoutOf(schema), runs))) {
+            printer(layoutOf(schema), runs).jsonLines(), printer(layoutOf(schema), runs).arrow())) {
       assertThat(printed.body().length).isBetween(16 << 20, 17 << 20);
       assertThat(printed.leftFrom()).isBetween(1_600L, 1_700L);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRowThatFindsNoMemoryEndsTheAnswerOrIsRefused(boolean arrow) {
+    Schema schema =
+        new Schema(
+            NestedField.required(RandomTable.KEY_ID, "key", Types.IntegerType.get()),
+            NestedField.optional(
+                2, "list", Types.ListType.ofOptional(3, Types.FixedType.ofLength(10_000))));
+    Record small = GenericRecord.create(schema).copy("key", 1);
+    Record huge = small.copy("list", Collections.nCopies(1_000_000, null));
+    StreamLayout layout = layoutOf(schema);
+    List<LoggedRows> third = List.of(run(schema, 0, List.of(small, small, huge, small)));
+    List<LoggedRows> first = List.of(run(schema, 2, List.of(huge, small)));
+    Function<RowPrinter, RowPrinter.Printed> format =
+        arrow ? RowPrinter::arrow : RowPrinter::jsonLines;
+    byte[] twoRows =
+        format.apply(printer(layout, List.of(run(schema, 0, List.of(small, small))))).body();
+    LongConsumer scarce =
+        bytes -> {
+          if (bytes > 1 << 20) {
+            throw new FirthException(ErrorCode.OVERLOADED, "Full");
+          }
+        };
+
+    for (int maxBytes : new int[] {1 << 19, 1 << 30}) {
+      RowPrinter.Printed printed = format.apply(new RowPrinter(layout, third, maxBytes, scarce));
+      assertThat(printed.leftFrom()).isEqualTo(2);
+      assertThat(printed.body()).isEqualTo(twoRows);
+    }
+    assertThatThrownBy(() -> format.apply(new RowPrinter(layout, first, 1 << 19, scarce)))
+        .hasMessageStartingWith("The row at offset 2 of bucket 0 takes over");
+    assertThatThrownBy(() -> format.apply(new RowPrinter(layout, first, 1 << 30, scarce)))
+        .hasMessage("Full");
+  }
+
+  @Test
+  void narrowRowsOfATableThatHasGrownWideComeAFewAtATime() {
+    NestedField key = NestedField.required(RandomTable.KEY_ID, "key", Types.IntegerType.get());
+    Schema narrow = new Schema(key);
+    Stream<NestedField> added =
+        IntStream.range(100, 867)
+            .mapToObj(id -> NestedField.optional(id, "c" + id, Types.IntegerType.get()));
+    Schema wide = new Schema(Stream.concat(Stream.of(key), added).toList());
+    List<Record> rows = Collections.nCopies(2_000, GenericRecord.create(narrow).copy("key", 1));
+    List<LoggedRows> runs =
+        Stream.of(0, 2_000, 4_000).map(from -> run(narrow, from, rows)).toList();
+
+    List<LoggedRows> projected = RowProjection.toCurrent(layoutOf(narrow, wide), runs);
+
+    // A row of 5 bytes becomes one of 100, and 2,913 times 90 bytes pass 256 KiB.
+    assertThat(projected).extracting(LoggedRows::endOffset).containsExactly(2_000L, 2_913L);
+    assertThat(joined(projected))
+        .isEqualTo(
+            Reference.encode(
+                wide, Collections.nCopies(2_913, GenericRecord.create(wide).copy("key", 1))));
+  }
+
+  private static RowPrinter printer(StreamLayout layout, List<LoggedRows> runs) {
+    return new RowPrinter(layout, runs, 1 << 30, _ -> {});
   }
 
   private static List<Record> rows(RandomTable table, int count) {

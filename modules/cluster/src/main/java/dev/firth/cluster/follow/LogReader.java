@@ -198,12 +198,14 @@ public final class LogReader implements BucketReader {
   private CompletableFuture<Optional<BucketPage>> page(Read read, BucketPage found) {
     StreamLayout layout = found.table().layout();
     long end = Math.max(found.end(), read.route.end());
-    CompletableFuture<List<LoggedRows>> current =
-        RowProjection.areCurrent(layout, found.rows())
-            ? completedFuture(found.rows())
-            : loop.serve(() -> RowProjection.toCurrent(layout, found.rows()));
-    return current.thenApply(
-        rows -> Optional.of(new BucketPage(found.table(), rows, found.next(), end)));
+    if (RowProjection.areCurrent(layout, found.rows())) {
+      return completedFuture(
+          Optional.of(new BucketPage(found.table(), found.rows(), found.next(), end)));
+    }
+    return loop.serve(() -> RowProjection.toCurrent(layout, found.rows()))
+        .thenApply(
+            rows ->
+                Optional.of(new BucketPage(found.table(), rows, rows.getLast().endOffset(), end)));
   }
 
   /** Rows may have been logged under a new schema since the owner spoke. */

@@ -6,6 +6,7 @@ import dev.firth.rows.format.Field;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.Buffer;
 import org.apache.arrow.flatbuf.Endianness;
@@ -27,10 +28,13 @@ public final class StreamWriter {
   private final List<VectorWriter> vectors;
   private final List<Bytes> buffers;
 
-  /** Each row of the stream is made of two rows side by side. */
-  public StreamWriter(Field row, Field extra) {
-    this.row = new VectorWriter(row);
-    this.extra = new VectorWriter(extra);
+  /**
+   * Each row of the stream is made of two rows side by side. {@code reserve} hears of the bytes
+   * that the batch is about to grow by, and may throw.
+   */
+  public StreamWriter(Field row, Field extra, IntConsumer reserve) {
+    this.row = new VectorWriter(row, reserve);
+    this.extra = new VectorWriter(extra, reserve);
     columns = Stream.of(this.row, this.extra).flatMap(part -> part.children().stream()).toList();
     vectors = columns.stream().flatMap(VectorWriter::flattened).toList();
     buffers = vectors.stream().flatMap(VectorWriter::buffers).toList();

@@ -8,6 +8,7 @@ import dev.firth.rows.format.RowBytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.Date;
 import org.apache.arrow.flatbuf.DateUnit;
@@ -33,31 +34,39 @@ final class VectorWriter {
   private final Kind kind;
   private final boolean nullable;
   private final List<VectorWriter> children;
+  private final IntConsumer reserve;
   private final Bytes validity = new Bytes(0);
   private final Bytes offsets = new Bytes(0);
   private final Bytes values = new Bytes(0);
   private int length;
   private int nulls;
 
-  VectorWriter(Field field) {
-    this(field, field.name, field.kind, !field.required, childrenOf(field));
+  VectorWriter(Field field, IntConsumer reserve) {
+    this(field, field.name, field.kind, !field.required, childrenOf(field, reserve), reserve);
   }
 
   private VectorWriter(
-      Field field, String name, Kind kind, boolean nullable, List<VectorWriter> children) {
+      Field field,
+      String name,
+      Kind kind,
+      boolean nullable,
+      List<VectorWriter> children,
+      IntConsumer reserve) {
     this.field = field;
     this.name = name;
     this.kind = kind;
     this.nullable = nullable;
     this.children = children;
+    this.reserve = reserve;
     offsets.putInt(0);
   }
 
   /** Arrow puts a struct between a map and its keys and values. */
-  private static List<VectorWriter> childrenOf(Field field) {
-    List<VectorWriter> own = Arrays.stream(field.children).map(VectorWriter::new).toList();
+  private static List<VectorWriter> childrenOf(Field field, IntConsumer reserve) {
+    List<VectorWriter> own =
+        Arrays.stream(field.children).map(child -> new VectorWriter(child, reserve)).toList();
     return field.kind == Kind.MAP
-        ? List.of(new VectorWriter(field, "entries", Kind.STRUCT, false, own))
+        ? List.of(new VectorWriter(field, "entries", Kind.STRUCT, false, own, reserve))
         : own;
   }
 
@@ -75,6 +84,7 @@ final class VectorWriter {
 
   /** Adds the value at an index of checked rows, and returns its end. */
   int add(ByteBuffer rows, int at) {
+    reserveSlot();
     if (kind == Kind.BOOLEAN) {
       addBit(values, rows.get(at) != 0);
     } else if (field.width > 0) {
@@ -87,6 +97,7 @@ final class VectorWriter {
       case STRING, BINARY -> {
         int size = RowBytes.count(rows, at);
         int from = at + RowBytes.countBytes(size);
+        reserve.accept(size);
         values.put(rows, from, size);
         offsets.putInt(values.size());
         yield from + size;
@@ -95,7 +106,19 @@ final class VectorWriter {
     };
   }
 
+  /** A value or its offset takes this much even if it is null. The bitmaps are counted by bytes. */
+  private void reserveSlot() {
+    int bytes =
+        switch (kind) {
+          case BOOLEAN, STRUCT -> 0;
+          case LIST, MAP, STRING, BINARY -> Integer.BYTES;
+          default -> field.width;
+        };
+    reserve.accept(length % Byte.SIZE == 0 ? bytes + 2 : bytes);
+  }
+
   private void addNull() {
+    reserveSlot();
     switch (kind) {
       case BOOLEAN -> addBit(values, false);
       case STRUCT -> children.forEach(VectorWriter::addNull);

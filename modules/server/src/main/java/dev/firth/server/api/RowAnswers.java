@@ -36,14 +36,20 @@ final class RowAnswers {
   /** A page this small is printed by its connection's thread, and queues behind no large one. */
   private static final int SMALL_BYTES = 32 << 10;
 
+  /** The largest row fits even if each of its bytes is a control character, which takes six. */
+  private static final int MAX_ANSWER_BYTES = 256 << 20;
+
   private final Loop loop;
   private final BodyBudget budget;
+  private final int maxAnswerBytes;
   private final Gate waiting;
   private final Gate printing = new Gate(2L * BucketReader.MAX_BYTES);
 
   RowAnswers(Loop loop, BodyBudget budget) {
     this.loop = loop;
     this.budget = budget;
+    // Less than the largest claim, so that a row which can never fit is told so on a busy node too.
+    this.maxAnswerBytes = (int) Math.min(budget.limit() / 8 * 5, MAX_ANSWER_BYTES);
     this.waiting = new Gate(budget.limit() / 2);
   }
 
@@ -89,24 +95,37 @@ final class RowAnswers {
       Function<RowPrinter.Printed, Map<String, String>> offsetHeaders) {
     boolean arrow = request.headers().getOrDefault("accept", "").contains(ARROW);
     long bytes = RowRuns.bytes(rows);
+    BodyBudget.Claim memory = budget.open();
     Callable<ApiResponse> answer =
         () -> {
           requireRoom(bytes == 0 || budget.hasRoomToWait());
-          return answer(table, rows, arrow, offsetHeaders);
+          RowPrinter printer = new RowPrinter(table.layout(), rows, maxAnswerBytes, memory::resize);
+          return answer(table, arrow ? printer.arrow() : printer.jsonLines(), arrow, offsetHeaders);
         };
     if (bytes < SMALL_BYTES) {
-      return Futures.callOn(io, answer);
+      return Futures.callOn(io, answer).whenComplete((_, _) -> memory.release());
     }
     requireRoom(waiting.admits(bytes));
-    // An answer counts against the budget only once its connection's thread has it.
-    return waiting.count(
-        bytes,
-        printing.run(
+    CompletableFuture<ApiResponse> printed = new CompletableFuture<>();
+    // The next page waits until this one's connection has counted it, on the thread of `io`.
+    var _ =
+        waiting.count(
             bytes,
-            () ->
-                loop.serve(answer)
-                    .whenCompleteAsync((_, _) -> {}, io)
-                    .whenCompleteAsync((_, _) -> {}, loop)));
+            printing.run(
+                bytes,
+                () ->
+                    loop.serve(answer)
+                        .handleAsync(
+                            (response, error) -> {
+                              memory.release();
+                              return error == null
+                                  ? printed.complete(response)
+                                  : printed.completeExceptionally(error);
+                            },
+                            io)
+                        .whenCompleteAsync((_, _) -> {}, io)
+                        .whenCompleteAsync((_, _) -> {}, loop)));
+    return printed;
   }
 
   private static void requireRoom(boolean hasRoom) {
@@ -118,12 +137,10 @@ final class RowAnswers {
 
   private static ApiResponse answer(
       StreamTable table,
-      List<LoggedRows> rows,
+      RowPrinter.Printed printed,
       boolean arrow,
       Function<RowPrinter.Printed, Map<String, String>> offsetHeaders) {
     StreamLayout layout = table.layout();
-    RowPrinter.Printed printed =
-        arrow ? RowPrinter.arrow(layout, rows) : RowPrinter.jsonLines(layout, rows);
     Map<String, String> headers = new HashMap<>(offsetHeaders.apply(printed));
     headers.put("Content-Type", arrow ? ARROW : JSON_LINES);
     headers.put("Cache-Control", "no-store");
