@@ -23,7 +23,7 @@ import dev.firth.wire.TableName;
 import dev.firth.wire.UnaskedWindow;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
  * Takes one connection's batches for one partition to their owner, in order. A batch is submitted
@@ -40,7 +40,7 @@ final class PartitionWriter {
   private final TableName table;
   private final int partition;
   private final Allowance allowance;
-  private final DeferredRefusals refusals = new DeferredRefusals();
+  private final EarlierBatches earlier = new EarlierBatches();
 
   /** Completes once the latest batch has been submitted or refused. */
   private CompletableFuture<?> turn = Futures.done();
@@ -53,9 +53,6 @@ final class PartitionWriter {
 
   private long waitingBytes;
   private boolean ownerFailed;
-
-  /** The first batch that the producer has been told to send again, until any is taken. */
-  private Batch.@Nullable Start awaitedRetry;
 
   PartitionWriter(
       Intake intake, Redirects redirects, Session session, TableName table, int partition) {
@@ -80,8 +77,7 @@ final class PartitionWriter {
     CompletableFuture<Long> previous = lastAnswer.isDone() ? completedFuture(0L) : lastAnswer;
     CompletableFuture<Long> answer = new CompletableFuture<>();
     lastAnswer = answer;
-    Batch.Start start = batch.start();
-    Futures.on(answer, _ -> awaitedRetry = null, error -> noteFailure(start, error));
+    Consumer<Throwable> fail = failing(batch, answer);
     // The client will send the earlier batch again, and this one must not overtake it.
     Futures.on(
         previous,
@@ -98,60 +94,40 @@ final class PartitionWriter {
           new FirthException(ErrorCode.NOT_OWNER, "Look the partition's leader up again"));
     }
 
-    boolean idempotent = batch.isIdempotent();
     int bytes = batch.body().remaining();
     long arrivedMs = intake.nowMs();
     waiting++;
     waitingBytes += bytes;
     turn =
         turn.thenCompose(
-                _ -> answer.isDone() ? Futures.done() : take(batch, call, arrivedMs, answer))
+                _ -> answer.isDone() ? Futures.done() : take(batch, call, arrivedMs, answer, fail))
             .handle(
                 (_, error) -> {
                   waiting--;
                   waitingBytes -= bytes;
-                  Throwable cause = error == null ? null : Futures.cause(error);
-                  if (cause != null && idempotent && !isRetriable(cause)) {
-                    refuseAfter(previous, start, cause, answer);
-                  } else if (cause != null) {
-                    answer.completeExceptionally(cause);
+                  if (error != null) {
+                    fail.accept(Futures.cause(error));
                   }
                   return true;
                 });
     return answer;
   }
 
-  private void refuseAfter(
-      CompletableFuture<Long> previous,
-      Batch.Start batch,
-      Throwable refusal,
-      CompletableFuture<Long> answer) {
-    Runnable refuse = () -> answer.completeExceptionally(refusals.answerTo(batch, refusal));
-    Futures.on(
-        previous,
-        _ -> refuse.run(),
-        error -> {
-          if (!isRetriable(error)) {
-            refuse.run();
-          }
-        });
-  }
-
-  private void noteFailure(Batch.Start batch, Throwable error) {
-    if (isRetriable(error)) {
-      refusals.retrying(batch);
-      awaitedRetry = awaitedRetry == null ? batch : awaitedRetry;
+  /** Fails a batch's answer. A refusal for good waits for its {@link EarlierBatches}. */
+  private Consumer<Throwable> failing(Batch batch, CompletableFuture<Long> answer) {
+    if (!batch.isIdempotent()) {
+      return answer::completeExceptionally;
     }
-  }
-
-  /**
-   * A gap that a retry will fill is not reported as one. The retry may go to another node and be
-   * answered first, and the producer would then stop, or renumber batches that are under way.
-   */
-  private Throwable reported(Batch.Start batch, Throwable error) {
-    boolean isGap =
-        error instanceof FirthException refusal && refusal.code() == ErrorCode.OUT_OF_SEQUENCE;
-    return isGap && awaitedRetry != null && !awaitedRetry.equals(batch) ? behindARetry() : error;
+    CompletableFuture<Boolean> mayRefuse =
+        earlier.areKnownBefore(
+            batch.start(),
+            batch.count(),
+            answer.handle((_, error) -> error == null || !isRetriable(error)));
+    return error ->
+        Futures.on(
+            isRetriable(error) ? completedFuture(true) : mayRefuse,
+            may -> answer.completeExceptionally(may ? error : behindARetry()),
+            answer::completeExceptionally);
   }
 
   private static boolean isRetriable(Throwable error) {
@@ -159,13 +135,17 @@ final class PartitionWriter {
   }
 
   private static FirthException behindARetry() {
-    return new FirthException(ErrorCode.OUT_OF_ORDER, "Send the batch before this one again first");
+    return new FirthException(
+        ErrorCode.OUT_OF_ORDER, "Send this batch again, after any earlier one that is unanswered");
   }
 
   private CompletableFuture<Void> take(
-      Batch batch, Call call, long arrivedMs, CompletableFuture<Long> answer) {
+      Batch batch,
+      Call call,
+      long arrivedMs,
+      CompletableFuture<Long> answer,
+      Consumer<Throwable> fail) {
     int sentBytes = batch.body().remaining();
-    Batch.Start start = batch.start();
     return new BatchConverter(intake, call, table, partition, batch)
         .convert()
         .thenCompose(
@@ -179,10 +159,7 @@ final class PartitionWriter {
                   .thenRun(
                       () -> {
                         if (!answer.isDone()) {
-                          Futures.on(
-                              submit(converted, to),
-                              answer::complete,
-                              error -> answer.completeExceptionally(reported(start, error)));
+                          Futures.on(submit(converted, to), answer::complete, fail);
                         }
                       });
             });

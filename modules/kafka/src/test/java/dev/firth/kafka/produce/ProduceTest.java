@@ -78,6 +78,26 @@ class ProduceTest {
     assertThat(offsetOf(1, topic, batch(1, 1, "{}"))).isEqualTo(4);
   }
 
+  /** A producer would answer the refusal by sending its first batch again under a new number. */
+  @Test
+  void nothingIsRefusedForGoodWhileAnEarlierAnswerMayBeUnderWay() throws Exception {
+    String topic = "test.overtaken";
+    cluster.createTable(topic, "n int", BY_PRODUCER);
+    assertThat(offsetOf(0, topic, batch(0, 0, "{}"))).isEqualTo(0);
+
+    for (var refused :
+        List.of(
+            Map.entry(batch(0, 1, "no JSON"), Errors.INVALID_RECORD),
+            Map.entry(batch(0, 2, "{}"), Errors.OUT_OF_ORDER_SEQUENCE_NUMBER))) {
+      try (Socket socket = connect(1)) {
+        assertThat(Errors.forCode(sendOnce(socket, topic, refused.getKey()).errorCode()))
+            .isIn(RETRIED);
+        assertThat(send(socket, topic, refused.getKey()).errorCode())
+            .isEqualTo(refused.getValue().code());
+      }
+    }
+  }
+
   @Test
   void aRetryGetsItsOffsetThoughItsRecordsNoLongerFit() throws Exception {
     String topic = "test.changed";
@@ -174,6 +194,25 @@ class ProduceTest {
   /** Sends the batch to partition 1, on a new connection, until its outcome is known. */
   private static PartitionProduceResponse send(int node, String topic, MemoryRecords batch)
       throws IOException {
+    try (Socket socket = connect(node)) {
+      return send(socket, topic, batch);
+    }
+  }
+
+  private static PartitionProduceResponse send(Socket socket, String topic, MemoryRecords batch)
+      throws IOException {
+    PartitionProduceResponse answer = sendOnce(socket, topic, batch);
+    return RETRIED.contains(Errors.forCode(answer.errorCode()))
+        ? send(socket, topic, batch)
+        : answer;
+  }
+
+  private static Socket connect(int node) throws IOException {
+    return new Socket(InetAddress.getLoopbackAddress(), cluster.kafkaPort(node));
+  }
+
+  private static PartitionProduceResponse sendOnce(Socket socket, String topic, MemoryRecords batch)
+      throws IOException {
     ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);
     var partition = new PartitionProduceData().setIndex(1).setRecords(batch);
     request
@@ -181,19 +220,12 @@ class ProduceTest {
         .add(new TopicProduceData().setName(topic).setPartitionData(List.of(partition)));
     RequestHeader header = new RequestHeader(ApiKeys.PRODUCE, VERSION, "test", 1);
     ByteBuffer bytes = new ProduceRequest(request, VERSION).serializeWithHeader(header);
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.kafkaPort(node))) {
-      DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-      while (true) {
-        out.writeInt(bytes.remaining());
-        out.write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
-        DataInputStream in = new DataInputStream(socket.getInputStream());
-        ByteBuffer reply = ByteBuffer.wrap(in.readNBytes(in.readInt()));
-        var response = (ProduceResponseData) AbstractResponse.parseResponse(reply, header).data();
-        var answer = response.responses().iterator().next().partitionResponses().getFirst();
-        if (!RETRIED.contains(Errors.forCode(answer.errorCode()))) {
-          return answer;
-        }
-      }
-    }
+    DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+    out.writeInt(bytes.remaining());
+    out.write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    ByteBuffer reply = ByteBuffer.wrap(in.readNBytes(in.readInt()));
+    var response = (ProduceResponseData) AbstractResponse.parseResponse(reply, header).data();
+    return response.responses().iterator().next().partitionResponses().getFirst();
   }
 }

@@ -1,0 +1,47 @@
+package dev.firth.kafka.produce;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells, from what one connection sees of one partition, whether an idempotent producer knows the
+ * outcomes of all its earlier batches.
+ *
+ * <p>Only then may a batch be refused for good. The producer answers that by sending its unanswered
+ * batches again under new numbers, which doubles any that were in fact logged.
+ */
+final class EarlierBatches {
+  /** Sequence numbers wrap at 2^31, so a longer step forward is a step back. */
+  private static final int LONGEST_STEP = 1 << 30;
+
+  private Batch.@Nullable Start last;
+  private int lastCount;
+  private CompletableFuture<Boolean> knownThroughLast = completedFuture(false);
+
+  /**
+   * Notes a batch that has arrived. If the result is false, it will be true once the producer has
+   * been told to send the batch again, and has got that far.
+   *
+   * @param answeredForGood completes with false if the producer is told to send this batch again
+   */
+  CompletableFuture<Boolean> areKnownBefore(
+      Batch.Start batch, int count, CompletableFuture<Boolean> answeredForGood) {
+    CompletableFuture<Boolean> known = areKnownBefore(batch);
+    last = batch;
+    lastCount = count;
+    knownThroughLast = known.thenCombine(answeredForGood, Boolean::logicalAnd);
+    return known;
+  }
+
+  private CompletableFuture<Boolean> areKnownBefore(Batch.Start batch) {
+    if (last == null || last.producerId() != batch.producerId() || last.epoch() != batch.epoch()) {
+      // Earlier batches may be under way on another connection.
+      return completedFuture(batch.sequence() == 0);
+    }
+    int step = (batch.sequence() - last.sequence()) & Integer.MAX_VALUE;
+    // A producer that goes back begins with its first unanswered batch.
+    return step == lastCount ? knownThroughLast : completedFuture(step == 0 || step > LONGEST_STEP);
+  }
+}
