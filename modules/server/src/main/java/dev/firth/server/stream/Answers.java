@@ -20,6 +20,9 @@ final class Answers {
     }
   }
 
+  /** When the connection was last sent anything. */
+  long flushedMs = Long.MIN_VALUE;
+
   private final StreamServer server;
   private final Link link;
   private final BodyBudget.Claim unread;
