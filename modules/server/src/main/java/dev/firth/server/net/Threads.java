@@ -17,19 +17,23 @@ import java.util.concurrent.locks.LockSupport;
  * and work that the promises depend on.
  *
  * <p>On a full machine, debts are paid first. Heartbeats, commits and takeovers have the usual
- * priority, flushes a lower one, and new writes and upkeep the lowest.
+ * priority, flushes a lower one, and new writes and upkeep the lowest. On a large machine the few
+ * threads that read streams can crowd nothing out, and a low priority would only let other programs
+ * starve them.
  */
 public final class Threads implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final int FLUSHES = Thread.MIN_PRIORITY + 1;
+  private static final boolean LARGE = CORES >= 16;
+  private static final int FLUSHES = LARGE ? Thread.NORM_PRIORITY : Thread.MIN_PRIORITY + 1;
   private static final int NEW_WORK = Thread.MIN_PRIORITY;
+  private static final int STREAMS = LARGE ? Thread.NORM_PRIORITY : NEW_WORK;
 
   private final EventLoopGroup protocolGroup = Transport.newGroup("protocol", 1);
   private final EventLoopGroup pulseGroup = Transport.newGroup("pulse", 1);
   private final EventLoopGroup io = Transport.newGroup("io", Math.clamp(CORES / 2, 1, 4), NEW_WORK);
   private final EventLoopGroup streams =
-      Transport.newGroup("stream", Math.clamp(CORES / 2, 1, 2), NEW_WORK);
-  private final EventLoopGroup forwarded = Transport.newGroup("forwarded", 1, NEW_WORK);
+      Transport.newGroup("stream", Math.clamp(CORES / 2, 1, 2), STREAMS);
+  private final EventLoopGroup forwarded = Transport.newGroup("forwarded", 1, STREAMS);
   private final EventLoopGroup store = Transport.newGroup("store", Math.clamp(CORES / 2, 1, 2));
   private final ExecutorService compute =
       pool("compute", Math.clamp(CORES / 2, 2, 4), Thread.NORM_PRIORITY);
