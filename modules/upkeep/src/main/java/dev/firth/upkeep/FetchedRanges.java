@@ -1,7 +1,7 @@
 package dev.firth.upkeep;
 
+import dev.firth.rows.parquet.PiecewiseStream;
 import java.io.EOFException;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,36 +46,7 @@ final class FetchedRanges implements InputFile {
 
   @Override
   public SeekableInputStream newStream() {
-    return new SeekableInputStream() {
-      private long position;
-
-      @Override
-      public long getPos() {
-        return position;
-      }
-
-      @Override
-      public void seek(long to) {
-        position = to;
-      }
-
-      @Override
-      public int read() throws IOException {
-        return position >= length ? -1 : Byte.toUnsignedInt(from(position++).get());
-      }
-
-      @Override
-      public int read(byte[] into, int offset, int wanted) throws IOException {
-        if (position >= length) {
-          return -1;
-        }
-        ByteBuffer bytes = from(position);
-        int count = Math.min(wanted, bytes.remaining());
-        bytes.get(into, offset, count);
-        position += count;
-        return count;
-      }
-    };
+    return new PiecewiseStream(length, this::from);
   }
 
   private ByteBuffer from(long position) throws EOFException {

@@ -1,7 +1,9 @@
 package dev.firth.cli.table;
 
+import dev.firth.rows.parquet.PiecewiseStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.apache.iceberg.io.InputFile;
@@ -54,38 +56,12 @@ final class BlockFile implements InputFile {
 
   @Override
   public SeekableInputStream newStream() {
-    return new SeekableInputStream() {
-      private long position;
+    return new PiecewiseStream(getLength(), this::from);
+  }
 
-      @Override
-      public long getPos() {
-        return position;
-      }
-
-      @Override
-      public void seek(long to) {
-        position = to;
-      }
-
-      @Override
-      public int read() throws IOException {
-        byte[] one = new byte[1];
-        return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
-      }
-
-      @Override
-      public int read(byte[] into, int from, int most) throws IOException {
-        if (position >= getLength()) {
-          return most == 0 ? 0 : -1;
-        }
-        Block block = blockWith(position);
-        int at = (int) (position - block.start);
-        int count = Math.min(most, block.bytes.length - at);
-        System.arraycopy(block.bytes, at, into, from, count);
-        position += count;
-        return count;
-      }
-    };
+  private ByteBuffer from(long position) throws IOException {
+    Block block = blockWith(position);
+    return ByteBuffer.wrap(block.bytes).position((int) (position - block.start));
   }
 
   private Block blockWith(long position) throws IOException {
