@@ -136,5 +136,11 @@ def test_no_record_is_lost_doubled_or_reordered(tmp_path: Path) -> None:
         for one, next_one in itertools.pairwise(own):
             assert one["_bucket"] < next_one["_bucket"] or one["n"] < next_one["n"], sender
         if sender in reports:
-            assert {"{n} {_bucket} {_offset}".format(**row) for row in own} == set(reports[sender])
+            places = {f"{row['n']} {row['_bucket']}": row["_offset"] for row in own}
+            reported = [report.rsplit(" ", 1) for report in reports[sender]]
+            assert sorted(place for place, _ in reported) == sorted(places)
+            for place, offset in reported:
+                # librdkafka has no offset for a batch whose success it infers from the next one's.
+                assert offset == str(places[place]) or (sender, offset) == ("python", "None")
+            assert reported[-1][1] != "None"
     assert len(sent) == 3
