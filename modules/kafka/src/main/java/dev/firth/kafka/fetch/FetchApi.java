@@ -71,6 +71,7 @@ public final class FetchApi {
         FetchRequestData.class,
         (request, call) -> {
           RequestLimits.check(request.topics(), FetchTopic::partitions);
+          request.topics().forEach(topic -> RequestLimits.checkName(topic.topic()));
           Cursors cursors = call.session().state(Cursors.class, () -> open(call.session()));
           return Futures.enter(
               loop::admit, () -> cursors.inTurn(() -> fetch(request, call, cursors)));

@@ -2,18 +2,19 @@ package dev.firth.kafka.net;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.firth.server.net.BodyBudget;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
 
@@ -36,14 +37,17 @@ final class Apis {
     return sasl;
   }
 
-  /** Throws {@link ErrorCode#INVALID} for what is malformed or not served. */
-  Request parse(ByteBuffer bytes) {
+  /**
+   * Throws {@link ErrorCode#INVALID} for what is malformed or not served, and {@link
+   * ErrorCode#OVERLOADED} if the claim for its API cannot grow.
+   */
+  Request parse(ByteBuffer bytes, Function<ApiKeys, BodyBudget.Claim> memory) {
     try {
       RequestHeader header = RequestHeader.parse(bytes);
       ApiKeys key = header.apiKey();
       ApiMessage body = key.messageType.newRequest();
       if (served.get(key) instanceof Api<?> api && api.serves(header.apiVersion())) {
-        body.read(new ByteBufferAccessor(bytes), header.apiVersion());
+        body.read(new ChargedReader(bytes, memory.apply(key)), header.apiVersion());
         return new Request(header, body, api);
       } else if (key == ApiKeys.API_VERSIONS) {
         // A newer client is told, in version 0, which versions it can ask in.
@@ -53,6 +57,8 @@ final class Apis {
       }
       throw new UnsupportedVersionException(
           "version %d of %s is not served".formatted(header.apiVersion(), key.name));
+    } catch (FirthException full) {
+      throw full;
     } catch (RuntimeException e) {
       throw new FirthException(ErrorCode.INVALID, "Cannot read a request: " + e.getMessage(), e);
     }

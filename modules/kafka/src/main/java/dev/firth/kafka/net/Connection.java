@@ -13,6 +13,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -34,11 +35,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** What an unanswered request takes beyond its bytes. */
   private static final int REQUEST_OVERHEAD_BYTES = 1_024;
 
+  /**
+   * A listing of all topics or groups takes a few bytes to ask, and may take megabytes to answer.
+   */
+  static final int MAX_UNANSWERED_LISTINGS = 2;
+
   private record Exchange(
       RequestHeader header,
       int bytes,
       Call call,
       boolean wantsAnswer,
+      boolean isListing,
       CompletableFuture<? extends ApiMessage> answer) {
     void release() {
       call.memory().release();
@@ -55,6 +62,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Traffic traffic;
   private final Queue<Exchange> unanswered = new ArrayDeque<>();
   private long unansweredBytes;
+  private int unansweredListings;
   private boolean advancing;
 
   Connection(Channel channel, Apis apis, BodyBudget budget, BodyBudget answers, Traffic traffic) {
@@ -128,27 +136,32 @@ final class Connection extends ChannelInboundHandlerAdapter {
     boolean hasRoom =
         unanswered.size() < MAX_UNANSWERED
             && unansweredBytes < MAX_UNANSWERED_BYTES
+            && unansweredListings < MAX_UNANSWERED_LISTINGS
             && budget.hasRoomToWait();
     return channel.isWritable() && !session.isPaused() && (hasRoom || unanswered.isEmpty());
   }
 
   private void start(FrameReader.Frame frame) {
+    BodyBudget.Claim answerMemory = answers.open();
     Exchange exchange;
     try {
-      exchange = dispatch(frame);
+      exchange = dispatch(frame, answerMemory);
     } catch (RuntimeException e) {
       frame.memory().release();
+      answerMemory.release();
       throw e;
     }
     unanswered.add(exchange);
     unansweredBytes += exchange.bytes();
+    unansweredListings += exchange.isListing() ? 1 : 0;
     var _ = exchange.answer().whenCompleteAsync((_, _) -> advance(), channel.eventLoop());
   }
 
-  private Exchange dispatch(FrameReader.Frame frame) {
+  private Exchange dispatch(FrameReader.Frame frame, BodyBudget.Claim answerMemory) {
     int bytes = frame.bytes().remaining();
     frame.memory().force(REQUEST_OVERHEAD_BYTES);
-    Apis.Request request = apis.parse(frame.bytes());
+    Apis.Request request =
+        apis.parse(frame.bytes(), api -> api == ApiKeys.PRODUCE ? frame.memory() : answerMemory);
     RequestHeader header = request.header();
     Caller caller = apis.sasl().admit(session, header.apiKey());
     if (!caller.equals(Caller.NOBODY)) {
@@ -156,23 +169,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     Call call =
         new Call(
-            header.apiVersion(),
-            header.clientId(),
-            caller,
-            session,
-            frame.memory(),
-            answers.open());
+            header.apiVersion(), header.clientId(), caller, session, frame.memory(), answerMemory);
     traffic.requested(header.apiKey());
     boolean wantsAnswer =
         !(request.body() instanceof ProduceRequestData produce && produce.acks() == 0);
+    boolean isListing =
+        header.apiKey() == ApiKeys.LIST_GROUPS
+            || (request.body() instanceof MetadataRequestData asked
+                && (asked.topics() == null || asked.topics().isEmpty()));
     return new Exchange(
-        header, bytes, call, wantsAnswer, request.api().handle(request.body(), call));
+        header, bytes, call, wantsAnswer, isListing, request.api().handle(request.body(), call));
   }
 
   private void sendAnswers() {
     while (unanswered.peek() instanceof Exchange exchange && exchange.answer().isDone()) {
       unanswered.remove();
       unansweredBytes -= exchange.bytes();
+      unansweredListings -= exchange.isListing() ? 1 : 0;
       exchange.release();
       ApiMessage answer = exchange.answer().join();
       if (exchange.wantsAnswer()) {

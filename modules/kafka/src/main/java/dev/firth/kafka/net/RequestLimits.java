@@ -2,6 +2,7 @@ package dev.firth.kafka.net;
 
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 
@@ -10,10 +11,21 @@ public final class RequestLimits {
   static final int MAX_TOPICS = 2_000;
   static final int MAX_PARTITIONS = 8_192;
 
+  /** Twice what a table's name can have. */
+  private static final int MAX_NAME_CHARS = 1_024;
+
   private RequestLimits() {}
 
+  /** For a request that copies a topic's name into each partition's error. */
+  public static void checkName(String topic) {
+    if (topic.length() > MAX_NAME_CHARS) {
+      throw new FirthException(
+          ErrorCode.TOO_LARGE, "A topic's name has over " + MAX_NAME_CHARS + " characters");
+    }
+  }
+
   /** Throws if there are too many, which closes the connection. */
-  public static <T> void check(List<T> topics, Function<T, List<?>> partitions) {
+  public static <T> void check(Collection<T> topics, Function<T, List<?>> partitions) {
     if (topics.size() > MAX_TOPICS
         || topics.stream().map(partitions).mapToInt(List::size).sum() > MAX_PARTITIONS) {
       throw new FirthException(

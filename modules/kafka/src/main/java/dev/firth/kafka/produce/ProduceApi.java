@@ -6,6 +6,7 @@ import dev.firth.kafka.metadata.Brokers;
 import dev.firth.kafka.metadata.Redirects;
 import dev.firth.kafka.net.Api;
 import dev.firth.kafka.net.Call;
+import dev.firth.kafka.net.RequestLimits;
 import dev.firth.kafka.net.Session;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access;
@@ -88,6 +89,8 @@ public final class ProduceApi {
   }
 
   private CompletableFuture<ProduceResponseData> produce(ProduceRequestData request, Call call) {
+    RequestLimits.check(request.topicData(), ProduceRequestData.TopicProduceData::partitionData);
+    request.topicData().forEach(topic -> RequestLimits.checkName(topic.name()));
     Map<Partition, PartitionWriter> writers = stateOf(call.session()).writers;
     if (writers.size() > KEPT_PARTITIONS) {
       writers.values().removeIf(PartitionWriter::isIdle);

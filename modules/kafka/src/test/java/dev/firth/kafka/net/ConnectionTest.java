@@ -13,12 +13,15 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
@@ -91,6 +94,26 @@ class ConnectionTest {
   }
 
   @Test
+  void aSmallRequestOfManyFieldsIsChargedForWhatItBecomes() {
+    channel.writeInbound(metadata(10_000));
+    assertThat(budget.used()).isGreaterThan(2 << 20);
+
+    channel.writeInbound(metadata(100_000));
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(calls).hasSize(1);
+  }
+
+  @Test
+  void fewListingsAreUnderWayAtOnce() {
+    channel.writeInbound(metadata(0), metadata(0), metadata(0), metadata(0));
+    assertThat(calls).hasSize(Connection.MAX_UNANSWERED_LISTINGS);
+
+    answers.getFirst().complete(new MetadataResponseData());
+    channel.runPendingTasks();
+    assertThat(calls).hasSize(Connection.MAX_UNANSWERED_LISTINGS + 1);
+  }
+
+  @Test
   void whatIsTooLargeOrMalformedOrNotServedClosesTheConnection() {
     for (ByteBuf bad :
         List.of(
@@ -153,22 +176,26 @@ class ConnectionTest {
   }
 
   private EmbeddedChannel connect(@Nullable Tokens tokens) {
-    Api<?> api =
-        new Api<>(
-            ApiKeys.PRODUCE,
-            3,
-            8,
-            ProduceRequestData.class,
-            (_, call) -> {
-              calls.add(call);
-              answers.add(new CompletableFuture<>());
-              return answers.getLast();
-            });
+    List<Api<?>> served =
+        List.of(
+            new Api<>(ApiKeys.PRODUCE, 3, 8, ProduceRequestData.class, this::hold),
+            new Api<>(ApiKeys.METADATA, 1, 1, MetadataRequestData.class, this::hold));
     Traffic traffic = new Traffic();
-    Apis apis = new Apis(List.of(api), new Sasl(new Gate(tokens, true), traffic));
+    Apis apis = new Apis(served, new Sasl(new Gate(tokens, true), traffic));
     EmbeddedChannel opened = new EmbeddedChannel();
     opened.pipeline().addLast(new Connection(opened, apis, budget, budget, traffic));
     return opened;
+  }
+
+  private CompletableFuture<ApiMessage> hold(ApiMessage request, Call call) {
+    calls.add(call);
+    answers.add(new CompletableFuture<>());
+    return answers.getLast();
+  }
+
+  private static ByteBuf metadata(int topics) {
+    var topic = new MetadataRequestData.MetadataRequestTopic();
+    return request(new MetadataRequestData().setTopics(Collections.nCopies(topics, topic)), 1, 0);
   }
 
   private void answer(int index) {
