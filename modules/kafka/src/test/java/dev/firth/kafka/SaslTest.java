@@ -10,6 +10,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeConsumerGroupsOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.AfterAll;
@@ -79,6 +83,23 @@ class SaslTest {
       assertThat(consumer.listTopics()).isEmpty();
       assertThatThrownBy(() -> consumer.partitionsFor(TABLE))
           .isInstanceOf(TopicAuthorizationException.class);
+    }
+  }
+
+  @Test
+  void aClientThatAsksIsToldWhatItMayDo() throws Exception {
+    try (Admin admin = Admin.create(cluster.configWith(token(Scope.READ, TABLE)))) {
+      var topics =
+          admin.describeTopics(
+              List.of(TABLE), new DescribeTopicsOptions().includeAuthorizedOperations(true));
+      var groups =
+          admin.describeConsumerGroups(
+              List.of("g"), new DescribeConsumerGroupsOptions().includeAuthorizedOperations(true));
+
+      assertThat(topics.allTopicNames().get().get(TABLE).authorizedOperations())
+          .contains(AclOperation.READ)
+          .doesNotContain(AclOperation.WRITE);
+      assertThat(groups.all().get().get("g").authorizedOperations()).contains(AclOperation.READ);
     }
   }
 

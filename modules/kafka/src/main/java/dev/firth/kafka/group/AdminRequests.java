@@ -1,11 +1,13 @@
 package dev.firth.kafka.group;
 
+import dev.firth.kafka.metadata.AuthorizedOperations;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
 import org.apache.kafka.common.protocol.Errors;
@@ -15,7 +17,7 @@ final class AdminRequests {
   private AdminRequests() {}
 
   static CompletableFuture<DescribeGroupsResponseData> describe(
-      Coordinator coordinator, Sender sender) {
+      Coordinator coordinator, Sender sender, DescribeGroupsRequestData request) {
     Group group = coordinator.group();
     return coordinator.apply(
         () -> {
@@ -28,6 +30,9 @@ final class AdminRequests {
                   .setProtocolType(group.members().protocolType());
           if (group.members() instanceof ClassicMembership classic) {
             classic.describe(described);
+          }
+          if (request.includeAuthorizedOperations()) {
+            described.setAuthorizedOperations(AuthorizedOperations.onGroup());
           }
           var answer = new DescribeGroupsResponseData();
           answer.groups().add(described);

@@ -121,7 +121,7 @@ final class Groups {
       case OffsetCommitRequestData commit -> offsets.commit(own, sender, commit);
       case OffsetFetchRequestData fetch -> offsets.fetch(own, sender, fetch);
       case OffsetDeleteRequestData delete -> offsets.delete(own, sender, delete);
-      case DescribeGroupsRequestData _ -> AdminRequests.describe(own, sender);
+      case DescribeGroupsRequestData describe -> AdminRequests.describe(own, sender, describe);
       case ConsumerGroupDescribeRequestData _ -> AdminRequests.describeConsumers(own, sender);
       case DeleteGroupsRequestData _ -> AdminRequests.delete(own, sender);
       default ->

@@ -55,7 +55,14 @@ final class Messages {
                               g.groupId(), new OffsetFetchRequestData().setGroups(List.of(g))));
           case DescribeGroupsRequestData many ->
               many.groups().stream()
-                  .map(id -> new Part(id, new DescribeGroupsRequestData().setGroups(List.of(id))));
+                  .map(
+                      id ->
+                          new Part(
+                              id,
+                              new DescribeGroupsRequestData()
+                                  .setGroups(List.of(id))
+                                  .setIncludeAuthorizedOperations(
+                                      many.includeAuthorizedOperations())));
           case ConsumerGroupDescribeRequestData many ->
               many.groupIds().stream()
                   .map(

@@ -127,8 +127,24 @@ public final class MetadataApi {
                       topic ->
                           !all || topic.errorCode() != Errors.UNKNOWN_TOPIC_OR_PARTITION.code())
                   .forEach(answer.topics()::add);
+              addOperations(request, call.caller(), answer);
               return answer;
             });
+  }
+
+  private static void addOperations(
+      MetadataRequestData request, Caller caller, MetadataResponseData answer) {
+    if (request.includeClusterAuthorizedOperations()) {
+      answer.setClusterAuthorizedOperations(AuthorizedOperations.onCluster(caller));
+    }
+    if (request.includeTopicAuthorizedOperations()) {
+      for (MetadataResponseTopic topic : answer.topics()) {
+        topic.setTopicAuthorizedOperations(
+            topic.errorCode() == Errors.NONE.code()
+                ? AuthorizedOperations.onTopic(caller, TableName.parse(topic.name()))
+                : 0);
+      }
+    }
   }
 
   private CompletableFuture<List<MetadataRequestTopic>> visibleTables(Caller caller) {
