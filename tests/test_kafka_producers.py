@@ -84,6 +84,14 @@ def test_kcat_sends_in_every_compression(cluster: DevCluster, table: str) -> Non
     ]
 
 
+def test_a_value_may_be_a_file_as_windows_saves_it(cluster: DevCluster, table: str) -> None:
+    cluster.firth("table", "create", table, "n int", "--kafka=json")
+
+    assert produce(cluster, table, [{"value": '{"n": 1}\r\n'.encode("utf-8-sig")}]) == [0]
+
+    assert consume(cluster, table, 1)[0].value() == b'{"n":1}'
+
+
 def test_a_bad_record_fails_its_batch_unless_it_is_rescued(cluster: DevCluster, table: str) -> None:
     columns = "robot long not null, n int"
     cluster.firth("table", "create", table, columns, "--kafka=json", "--key=robot")

@@ -62,10 +62,16 @@ public final class JsonRows {
     return new Conversion(schema, "").read(of(body, lines));
   }
 
-  private void read() {
+  /** Where a range of text begins, after any byte-order mark. */
+  static int textStart(byte[] utf8, int from, int to) {
     int mark = BYTE_ORDER_MARK.length;
-    int at =
-        Arrays.equals(body, 0, Math.min(mark, body.length), BYTE_ORDER_MARK, 0, mark) ? mark : 0;
+    return Arrays.equals(utf8, from, Math.min(from + mark, to), BYTE_ORDER_MARK, 0, mark)
+        ? from + mark
+        : from;
+  }
+
+  private void read() {
+    int at = textStart(body, 0, body.length);
     int malformedAt = Utf8.firstError(view, 0, body.length);
     if (malformedAt < 0) {
       at = readWellFormed(at);

@@ -121,7 +121,8 @@ public final class KafkaRows implements SentRow<RuntimeException> {
   @Override
   public void salvage(Cells cells) {
     if (json != null && record.value() instanceof Span value) {
-      json.setMalformed(batch, value.from(), value.to(), notJson());
+      json.setMalformed(
+          batch, JsonRows.textStart(batch, value.from(), value.to()), value.to(), notJson());
       json.salvage(
           (column, encoder) -> {
             if (!KafkaColumns.ALL.contains(columns.children[column].name)) {
@@ -162,7 +163,8 @@ public final class KafkaRows implements SentRow<RuntimeException> {
     if (!isUtf8(value)) {
       throw notJson();
     }
-    try (JsonParser parser = row.open(batch, value.from(), value.to())) {
+    try (JsonParser parser =
+        row.open(batch, JsonRows.textStart(batch, value.from(), value.to()), value.to())) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw notJson();
       }
