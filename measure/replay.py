@@ -1,13 +1,15 @@
 """How fast followers that are far behind read a table from its files, and what that costs a node.
 
-python -m measure.replay frames|events MB_PER_S SECONDS [NODE_MEMORY [SKEW]]
+python -m measure.replay frames|events MB_PER_S SECONDS [NODE_MEMORY [SKEW [flushed|merged]]]
 
 Robot r of 1,000 writes in proportion to r ** -SKEW. The rows are read as Arrow over HTTP, after
 their versions have been joined. A MB is a million bytes of values.
+With the last argument, they are read again from such files after one robot has been erased.
 """
 
 import http.client
 import itertools
+import json
 import sys
 import tempfile
 import threading
@@ -68,11 +70,13 @@ def follow(cluster: DevCluster, buckets: list[int]) -> int:
             )
             answer = connection.getresponse()
             body = answer.read()
+            if answer.status == 503:
+                continue
             assert answer.status == 200, body
             got = pa.ipc.open_stream(body).read_all()["_offset"].to_numpy()
-            assert np.array_equal(got, np.arange(offset, offset + len(got)))
+            offsets[bucket] = int(answer.headers["Firth-Next-Offset"])
+            assert (np.diff(got, prepend=offset - 1, append=offsets[bucket]) > 0).all()
             rows += len(got)
-            offsets[bucket] += len(got)
             if offsets[bucket] == int(answer.headers["Firth-End-Offset"]):
                 del offsets[bucket]
     return rows
@@ -122,13 +126,24 @@ def beside_writes(cluster: DevCluster, name: str, work: Callable[[], object]) ->
     print(f"{name}: {acks.result()}", flush=True)
 
 
-def main(shape: str, mb_per_s: str, seconds: str, memory: str = "8g", skew: str = "0.5") -> None:
+def main(
+    shape: str, mb_per_s: str, seconds: str, memory: str = "8g", skew: str = "0.5", erased: str = ""
+) -> None:
     with (
         tempfile.TemporaryDirectory() as directory,
-        dev_cluster(Path(directory), 1, latency="50-200", memory=memory) as cluster,
+        dev_cluster(
+            Path(directory),
+            1,
+            {"FIRTH_GRACE": "10s"} if erased else {},
+            latency="50-200",
+            memory=memory,
+        ) as cluster,
     ):
         columns = "robot string, ts timestamptz, x double, y double, speed double, payload binary"
-        settings = ("--set=firth.recent-snapshots=4", f"--buckets={BUCKETS}")
+        settings = ["--set=firth.recent-snapshots=4", f"--buckets={BUCKETS}"]
+        if erased == "merged":
+            settings.append(f"--set=firth.compaction.small-bytes={64 << 20}")
+            settings.append("--set=firth.compaction.files=8")
         cluster.firth("table", "create", TABLE, columns, "--key=robot", *settings)
         cluster.firth("table", "create", PROBES, "robot string", "--key=robot")
         rows = stream(cluster, shape, float(mb_per_s), float(seconds), float(skew))
@@ -141,6 +156,12 @@ def main(shape: str, mb_per_s: str, seconds: str, memory: str = "8g", skew: str 
             assert each() == rows
             report(cluster, "One bucket alone", [[0]], row_bytes)
         assert report(cluster, "One for all, in turn", [every], row_bytes) == rows
+        if erased:
+            printed = cluster.firth("erase", TABLE, "--where=robot=robot-17", "--json").stdout
+            left = rows - json.loads(printed)["rows"]
+            for _ in range(3):
+                assert report(cluster, "After the erasure", [[b] for b in every], row_bytes) == left
+            report(cluster, "After it, one bucket alone", [[0]], row_bytes)
 
 
 if __name__ == "__main__":

@@ -135,7 +135,7 @@ def test_an_erased_robot_is_nowhere_on_the_store(tmp_path: Path) -> None:
 
             assert (status["state"], status["rows"]) == ("erased", 72)
             assert holders(cluster) == []
-            assert follow(cluster, bucket).error()["code"] == "offset_not_kept"
+            assert ROBOT not in str(follow(cluster, bucket).rows())
             assert write(cluster, f"{ROBOT}:0", [row(-1000, True)])["parts"][0]["duplicate"]
         finally:
             stop.set()

@@ -25,7 +25,7 @@ A command that says "the last byte has left" must be right under every fault.
 | How does it beat compaction? | It does not stop it. Small files are committed apart and soon, a lost batch is found again in the merged file, and a row is merged only a few times. It ends when a whole pass finds nothing. | Holding compaction for the hours that a large table takes would slow its writes. |
 | Who reads and writes? | Iceberg's reader finds positions in any file, from ranges fetched beforehand. Firth's files are then copied by a merge of one input, so they stay sorted and can be compacted. Others go through Iceberg's writer. | Copying untouched row groups as bytes would be several times cheaper, but needs footers and metrics rebuilt. |
 | Which nodes copy? | The table's tender | Handing batches out, as compaction does. A merge does about 175 MB/s of events for each core, so a terabyte takes about 1.6 core-hours by arithmetic. The hottest tables need this. |
-| History | Expire it all, ten minutes after the rewrite so that running streams pass it | Rewriting old versions copies five days of compactions' inputs, and changes what an ID means |
+| History | Expire it all, ten minutes after the rewrite so that running streams pass it | Rewriting old versions copies five days of compactions' inputs, and changes what an ID means. Followers [go on in the root's files](following-past-an-erasure.md). |
 | An engine's uncommitted data file | Named, and deleted only with force | Deleting it by age could break a long job's commit |
 
 The counts are in the head, and change with the commit that they count. A rollback raises a counter there, which sends the erasure back to rewriting.

@@ -20,6 +20,8 @@ So the log has no gaps, and any missing row is an error. Rows that a `DELETE` or
 
 ### What an erasure costs followers
 
+This was [cured later](following-past-an-erasure.md), by the first way out below.
+
 An erasure expires all earlier versions, so it raises every bucket's earliest offset. A follower that is over ten minutes behind then loses its place, with an error, though most of its rows are still in the table. That is this design's worst trait.
 
 | Way out | Why it was not built |

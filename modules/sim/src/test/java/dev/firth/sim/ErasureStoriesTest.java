@@ -8,6 +8,7 @@ import dev.firth.sim.check.RowTraces;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Mishap;
 import dev.firth.sim.load.Api;
+import dev.firth.sim.load.Follower;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
@@ -105,7 +106,12 @@ class ErasureStoriesTest {
 
   /** Leaves some acknowledged writes, between others, in the log of the first bucket's owner. */
   private void begin(long seed) {
+    begin(seed, () -> {});
+  }
+
+  private void begin(long seed, Runnable beforeWrites) {
     story = new Story(seed + Long.getLong("firth.sim.shift", 0), 2, GRACE_MS);
+    beforeWrites.run();
     streams = List.of(story.stream(0), story.stream(1));
     streams.forEach(story::write);
     story.faults.hold(r -> r.writes() && r.key().endsWith(".parquet"), 2_000);
@@ -115,13 +121,48 @@ class ErasureStoriesTest {
     traces = new RowTraces(doomed);
   }
 
+  private void keepHistory() {
+    String path = "namespaces/fleet/tables/frames";
+    String change =
+        """
+        {"requirements": [], "updates": [{"action": "remove-properties",
+         "removals": ["history.expire.max-snapshot-age-ms"]}]}""";
+    Api.Reply reply =
+        story.await(then -> story.rig.clients().api().catalog("POST", path, change, then));
+    assertThat(reply.ok()).isTrue();
+  }
+
   private String condition() {
     Write last = doomed.getLast();
     return "{\"where\": [\"value>=%d\", \"value<=%d\"]}"
         .formatted(doomed.getFirst().value(0), last.value(last.rowCount() - 1));
   }
 
+  @Stories
+  void followersGetAllOtherRowsFromBeforeAnErasure(long seed) {
+    begin(seed, this::keepHistory);
+    Follower throughout = new Follower(story.rig.clients(), Story.TABLE, () -> false);
+    story.faults.crash(story.owner(0), 5_000);
+    story.faults.noise(0.02, 500, 20_000);
+
+    eraseBesideStreams();
+
+    Follower fromTheStart = new Follower(story.rig.clients(), Story.TABLE, () -> false);
+    story.faults.crash(story.owner(1), 5_000);
+    story.world.run(20_000);
+    throughout.hurry();
+    fromTheStart.hurry();
+    story.until(() -> throughout.caughtUp() && fromTheStart.caughtUp());
+    story.end();
+  }
+
   private void erase() {
+    eraseBesideStreams();
+    story.end();
+    assertThat(traces.in(story.rig.store())).isEmpty();
+  }
+
+  private void eraseBesideStreams() {
     assertThat(call("PUT", condition()).ok()).isTrue();
     boolean seenInFile = false;
     for (int second = 0; !storedState().equals("erased"); second++) {
@@ -135,8 +176,7 @@ class ErasureStoriesTest {
     assertThat(seenInFile).isTrue();
     assertThat(call("GET", "").body().path("rows").asInt())
         .isEqualTo(doomed.stream().mapToInt(Write::rowCount).sum());
-    story.end();
-    assertThat(traces.in(story.rig.store())).isEmpty();
+    doomed.forEach(Write::wasErased);
   }
 
   private Api.Reply call(String method, String body) {

@@ -12,7 +12,8 @@ import java.util.List;
  * {@code next}. Safe for any thread that leaves the buffers' positions alone.
  *
  * @param table as a head described it that has every schema of these rows
- * @param rows in order of offset. They have no gaps, and lie on the heap.
+ * @param rows in order of offset. They lie on the heap. Only erased rows are missing, and if all of
+ *     them were, there are none.
  * @param next the offset to read from next
  * @param end an offset, at least {@code next}, below which all rows are durable and decided. The
  *     bucket may have gone further.

@@ -484,6 +484,10 @@ class ErasureTest {
   }
 
   private JsonNode call(String method, String id, String body) {
+    return call(node, method, id, body);
+  }
+
+  static JsonNode call(OneNode node, String method, String id, String body) {
     ApiRequest request =
         new ApiRequest(
             method,
@@ -501,11 +505,15 @@ class ErasureTest {
   }
 
   private JsonNode awaitState(String id, String state) {
-    JsonNode status = call("GET", id, "");
+    return awaitState(node, id, state);
+  }
+
+  static JsonNode awaitState(OneNode node, String id, String state) {
+    JsonNode status = call(node, "GET", id, "");
     for (long waitedMs = 0; !status.path("state").asText().equals(state); waitedMs += 5_000) {
       assertThat(waitedMs).as(status.toString()).isLessThan(6 * GRACE_MS);
       node.loop.advance(5_000);
-      status = call("GET", id, "");
+      status = call(node, "GET", id, "");
     }
     return status;
   }

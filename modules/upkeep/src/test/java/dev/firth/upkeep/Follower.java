@@ -18,7 +18,9 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads the table's committed rows on another node, whose requests take 125 ms and are counted. */
@@ -76,6 +78,11 @@ final class Follower {
     return readOn(bucket, offset, maxBytes, numbers).thenApply(_ -> numbers);
   }
 
+  /** By offset, the {@code n} of each row from this one on. There may be gaps. */
+  CompletableFuture<Map<Long, Integer>> byOffset(int bucket, long offset, int maxBytes) {
+    return readOverGaps(bucket, offset, maxBytes, new TreeMap<>());
+  }
+
   /** Reads a page of each bucket in turn, as a Kafka consumer does, and counts the rows. */
   long readInTurn(int buckets, int maxBytes) {
     long[] offsets = new long[buckets];
@@ -115,6 +122,32 @@ final class Follower {
               return page.next() == page.end()
                   ? Futures.done()
                   : readOn(bucket, first, maxBytes, into);
+            },
+            node.loop);
+  }
+
+  private CompletableFuture<Map<Long, Integer>> readOverGaps(
+      int bucket, long offset, int maxBytes, Map<Long, Integer> into) {
+    return replay
+        .read(table, bucket, offset, maxBytes)
+        .thenComposeAsync(
+            page -> {
+              long next = offset;
+              for (LoggedRows run : page.rows()) {
+                assertThat(run.offset()).isGreaterThanOrEqualTo(next);
+                List<Integer> numbers = new ArrayList<>();
+                add(run, page.table().layout().row(run.schemaId()), numbers);
+                next = run.offset();
+                for (int n : numbers) {
+                  into.put(next++, n);
+                }
+              }
+              assertThat(page.next()).isBetween(next, page.end());
+              if (page.next() == page.end()) {
+                return CompletableFuture.completedFuture(into);
+              }
+              assertThat(page.next()).isGreaterThan(offset);
+              return readOverGaps(bucket, page.next(), maxBytes, into);
             },
             node.loop);
   }

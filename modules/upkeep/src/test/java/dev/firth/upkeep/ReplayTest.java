@@ -12,6 +12,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Followers read committed rows beside everything that changes a table's files and history. */
 class ReplayTest {
@@ -39,6 +41,11 @@ class ReplayTest {
 
   /** By bucket and offset, each row's {@code n}. It is null before a doubling made the bucket. */
   private final Map<Integer, List<Integer>> logs = new TreeMap<>();
+
+  /** By {@code n}, each row's robot. */
+  private final List<Integer> senders = new ArrayList<>();
+
+  private final BitSet erased = new BitSet();
 
   private Random random = new Random(1);
   private int next;
@@ -273,6 +280,200 @@ class ReplayTest {
     assertFails(() -> follower.page(0, 9, PAGE), ErrorCode.INTERNAL, "lack rows of bucket 0");
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void erasuresLeaveEveryOtherRowUnderItsOffset(int seed) throws IOException {
+    random = new Random(seed);
+    Engine engine =
+        new Engine(
+            node,
+            "firth.buckets",
+            "2",
+            "firth.compaction.files",
+            "4",
+            "firth.recent-snapshots",
+            "6");
+    Follower follower = follower(seed % 2 == 0 ? 16 << 20 : 64 << 10);
+    Map<Long, List<Long>> committedAt = new TreeMap<>();
+    for (int step = 0; step < 70; step++) {
+      committedAt.put(node.loop.wallMs(), node.table().committed());
+      write(
+          1 + random.nextInt(12),
+          () -> random.nextInt(1 + random.nextInt(20)),
+          random.nextInt(8) == 0 ? 3_000 : 0);
+      switch (step) {
+        case 10 -> engine.table().newAppend().appendFile(engine.upload("outside", 5)).commit();
+        case 15 -> engine.table().updateSpec().addField(Expressions.bucket("n", 3)).commit();
+        case 20 -> engine.table().updateSchema().deleteColumn("ts").commit();
+        case 25, 40 -> doubleBuckets(engine);
+        case 28 -> engine.table().rewriteManifests().clusterBy(_ -> 0).commit();
+        case 30, 31, 50 -> {
+          follower.page(0, 0, 1);
+          erase(step % 3);
+          assertGivesAllButTheErased(follower);
+        }
+        default -> {}
+      }
+      node.loop.advance(random.nextInt(10) == 0 ? HOUR_MS : 2_000 + random.nextInt(20_000));
+    }
+
+    assertGivesAllButTheErased(follower);
+    committedAt.forEach(
+        (timeMs, offsets) ->
+            assertThat(follower.offsetAt(0, timeMs)).isLessThanOrEqualTo(offsets.getFirst()));
+    long beforeLastErasureMs = List.copyOf(committedAt.keySet()).get(50);
+    assertThat(follower.offsetAt(0, beforeLastErasureMs)).isPositive();
+  }
+
+  @Test
+  void aFollowerPassesErasedRowsAtTheEndOfABucket() {
+    new Engine(node, "firth.buckets", "1");
+    write(2, () -> 2, 0);
+    write(3, () -> 1, 0);
+    erase(1);
+
+    Follower follower = follower(16 << 20);
+    assertThat(follower.page(0, 0, PAGE).next()).isEqualTo(5);
+    assertThat(follower.page(0, 3, PAGE).rows()).isEmpty();
+    erase(2);
+    assertGivesAllButTheErased(follower);
+    write(1, () -> 1, 0);
+    node.loop.advance(2_000);
+    assertThat(node.loop.await(follower.byOffset(0, 0, PAGE))).isEqualTo(Map.of(5L, 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "delete file", "compaction", "joined compaction", "retention"})
+  void anErasureMakesNoGapOfRowsThatLeftInAnotherWay(String way) throws IOException {
+    Engine engine =
+        new Engine(
+            node,
+            "firth.buckets",
+            "2",
+            "firth.compaction.enabled",
+            "false",
+            "firth.recent-snapshots",
+            way.startsWith("joined") ? "2" : "200");
+    write(50, () -> 3, 0);
+    write(2, () -> 2, 0);
+    DataFile file =
+        node.firstFile(
+            node.write(
+                OneNode.SELF,
+                "{'robot': 1, 'n': -1, 'ts': '1960-01-01T00:00:00Z'}\n{'robot': 2, 'n': -2, 'ts': '1960-01-01T00:00:00Z'}"));
+    log(0).addAll(List.of(-1, -2));
+    switch (way) {
+      case "delete" -> engine.table().newDelete().deleteFile(file).commit();
+      case "delete file" -> engine.deletePosition(file, 1);
+      case "retention" ->
+          engine
+              .table()
+              .updateProperties()
+              .set("firth.retention.column", "ts")
+              .set("firth.retention.ms", "" + HOUR_MS)
+              .commit();
+      default ->
+          engine.table().newRewrite().deleteFile(file).addFile(engine.upload("merged", 2)).commit();
+    }
+    // An engine's latest version is never joined.
+    engine.table().newAppend().appendFile(engine.upload("later", 2)).commit();
+    for (int i = 0; i < 10; i++) {
+      write(2, () -> 1 + next % 2, 0);
+    }
+    node.loop.advance(HOUR_MS);
+    if (way.startsWith("joined")) {
+      assertThat(engine.table().snapshots())
+          .filteredOn(s -> s.operation().equals("replace"))
+          .isNotEmpty()
+          .allMatch(s -> s.summary().containsKey("firth.synthetic"));
+    }
+    erase(1);
+    erase(7);
+
+    Follower follower = follower(16 << 20);
+    assertFails(() -> follower.page(0, 3, PAGE), ErrorCode.OFFSET_NOT_KEPT, "earliest is 4");
+    assertThat(node.loop.await(follower.byOffset(0, 4, PAGE)))
+        .isEqualTo(survivors(0, 4))
+        .hasSize(10);
+    assertThat(follower.numbers(1, 0, PAGE)).hasSize(50);
+  }
+
+  @Test
+  void aFileThatIsLostAfterAnErasureIsAnError() {
+    new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
+    write(4, () -> 1 + next % 2, 0);
+    String key = node.storage.key(node.firstFile(write(2, () -> 2, 0)).location()).orElseThrow();
+    write(2, () -> 2, 0);
+    erase(1);
+    node.store.delete(List.of(key)).join();
+
+    Follower follower = follower(16 << 20);
+    assertThat(follower.page(0, 0, PAGE).next()).isEqualTo(4);
+    assertFails(() -> follower.page(0, 4, PAGE), ErrorCode.INTERNAL, key + " is missing");
+    assertThat(follower.numbers(0, 6, PAGE)).containsExactly(6, 7);
+  }
+
+  @Test
+  void whatErasuresHaveLeftExpiresToo() {
+    new Engine(node, "firth.buckets", "1", "history.expire.max-snapshot-age-ms", "" + 5 * HOUR_MS);
+    Follower follower = follower(16 << 20);
+    for (int i = 0; i < 8; i++) {
+      write(10, () -> 1 + next % 2, 0);
+      erase(1);
+      node.loop.advance(HOUR_MS);
+    }
+    assertThat(follower.earliest(0)).isBetween(10L, 50L);
+
+    write(1, () -> 2, 0);
+    node.loop.advance(7 * HOUR_MS);
+    assertThat(follower.earliest(0)).isEqualTo(80);
+  }
+
+  @Test
+  void bucketsShareThePassesOverAMergedFileThatIsLargerThanTheirMemory() {
+    Engine engine = new Engine(node, "firth.buckets", "16", "firth.compaction.files", "8");
+    for (int i = 0; i < 8; i++) {
+      write(1_000, () -> next % 1_000, 1_000);
+    }
+    node.loop.advance(HOUR_MS);
+    erase(1);
+    assertThat(engine.files()).hasSize(1);
+
+    Follower follower = follower(24 << 20);
+    assertThat(
+            node.loop.await(
+                Futures.map(logs.keySet(), bucket -> follower.byOffset(bucket, 0, PAGE))))
+        .isEqualTo(logs.keySet().stream().map(bucket -> survivors(bucket, 0)).toList());
+    assertThat(follower.parquetBytes).isLessThan(12 * engine.files().getFirst().fileSizeInBytes());
+  }
+
+  private void erase(int robot) {
+    String id = robot + "-" + next;
+    ErasureTest.call(node, "PUT", id, "{'where': ['robot=" + robot + "']}");
+    ErasureTest.awaitState(node, id, "erased");
+    IntStream.range(0, next).filter(n -> senders.get(n) == robot).forEach(erased::set);
+  }
+
+  private void assertGivesAllButTheErased(Follower follower) {
+    logs.forEach(
+        (bucket, log) -> {
+          int start = log.lastIndexOf(null) + 1;
+          assertThat(follower.earliest(bucket)).isEqualTo(start);
+          for (int offset = start; offset <= log.size(); offset += 1 + random.nextInt(40)) {
+            assertThat(node.loop.await(follower.byOffset(bucket, offset, 1 << random.nextInt(16))))
+                .isEqualTo(survivors(bucket, offset));
+          }
+        });
+  }
+
+  private Map<Long, Integer> survivors(int bucket, int from) {
+    Map<Long, Integer> rows = new TreeMap<>();
+    IntStream.range(from, log(bucket).size())
+        .forEach(at -> rows.put((long) at, log(bucket).get(at)));
+    rows.values().removeIf(erased::get);
+    return rows;
+  }
+
   private Follower follower(long memoryBytes) {
     return new Follower(node, memoryBytes, GRACE_MS);
   }
@@ -287,6 +488,7 @@ class ReplayTest {
       lines.append(
           "{'robot': %d, 'n': %d, 'note': '%s'}\n"
               .formatted(robot, next, Base64.getEncoder().encodeToString(note)));
+      senders.add(robot);
       log(bucketOf(robot, buckets)).add(next++);
     }
     return node.write(OneNode.SELF, lines.toString());

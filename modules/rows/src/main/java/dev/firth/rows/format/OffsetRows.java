@@ -11,12 +11,13 @@ public final class OffsetRows {
   private final long from;
 
   /** Each row's offset, less {@link #from}. */
-  private final int[] offsets;
+  private int[] offsets;
 
   /** Where each row starts, and lastly where they all end. */
-  private final int[] starts;
+  private int[] starts;
 
   private int rows;
+  private boolean grows;
 
   /** Room for exactly so many rows, of which none has an offset below {@code from}. */
   public OffsetRows(long from, int rowCount, int expectedBytes) {
@@ -26,10 +27,17 @@ public final class OffsetRows {
     this.starts = new int[rowCount + 1];
   }
 
+  /** Room for any number of rows. */
+  public static OffsetRows growing(long from) {
+    OffsetRows rows = new OffsetRows(from, 0, 0);
+    rows.grows = true;
+    return rows;
+  }
+
   /** All the rows, in order of offset. Throws if one is missing from its part, or comes twice. */
   public static OffsetRows sorted(List<OffsetRows> parts) {
     long from = parts.stream().mapToLong(part -> part.from).min().orElseThrow();
-    int count = parts.stream().mapToInt(part -> part.offsets.length).sum();
+    int count = parts.stream().mapToInt(part -> part.grows ? part.rows : part.offsets.length).sum();
     long[] order = new long[count];
     int[] partOf = new int[count];
     int[] firstOfPart = new int[parts.size()];
@@ -67,11 +75,28 @@ public final class OffsetRows {
   }
 
   public void endRow(long offset) {
+    if (grows && rows == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * rows + 1);
+      starts = Arrays.copyOf(starts, offsets.length + 1);
+    }
     offsets[rows++] = Math.toIntExact(offset - from);
     starts[rows] = bytes.size();
   }
 
-  private long offset(int row) {
+  public int count() {
+    return rows;
+  }
+
+  /** How many rows, from this one on, have offsets without a gap. */
+  public int consecutive(int firstRow) {
+    int end = firstRow + 1;
+    while (end < rows && offsets[end] == offsets[end - 1] + 1) {
+      end++;
+    }
+    return end - firstRow;
+  }
+
+  public long offset(int row) {
     return from + offsets[row];
   }
 

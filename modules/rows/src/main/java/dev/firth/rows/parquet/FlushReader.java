@@ -15,18 +15,20 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the rows of chosen buckets back from a flushed file. The caller fetches the ranges that it
- * names. A damaged file may cause any runtime exception. Safe for any thread.
+ * Reads the rows of chosen buckets back from a flushed or merged file. The caller fetches the
+ * ranges that it names. A damaged file may cause any runtime exception. Safe for any thread.
  */
 public final class FlushReader {
   /** Row groups that are not needed are fetched anyway, if that is cheaper than a request. */
   private static final int BRIDGED_BYTES = 128 << 10;
 
-  private static final int RANGE_BYTES = 4 << 20;
+  /** The most bytes in a range of several row groups. */
+  public static final int RANGE_BYTES = 4 << 20;
 
   private final StoredFile file;
   private final int schemaId;
@@ -38,6 +40,12 @@ public final class FlushReader {
 
   /** Bytes of the file that begin at a position, and hold at least the range that was named. */
   public record Fetched(byte[] bytes, long position) {}
+
+  /** Says where each row goes. */
+  public interface Outputs {
+    /** Null if the row is not wanted. */
+    @Nullable OffsetRows of(int bucket, long offset);
+  }
 
   /** The file must be in one of the layout's schemas. */
   public FlushReader(StreamLayout layout, StoredFile file) {
@@ -115,16 +123,7 @@ public final class FlushReader {
 
     /** Each must be fetched, and passed to {@link #add}. */
     public List<Range> ranges() {
-      List<Range> ranges = new ArrayList<>();
-      for (StoredGroup group : groups.stream().mapToObj(file.groups::get).toList()) {
-        boolean joins =
-            !ranges.isEmpty()
-                && group.start() - ranges.getLast().end() <= BRIDGED_BYTES
-                && group.end() - ranges.getLast().position() <= RANGE_BYTES;
-        long start = joins ? ranges.removeLast().position() : group.start();
-        ranges.add(new Range(start, Math.toIntExact(group.end() - start)));
-      }
-      return ranges;
+      return rangesOf(groups);
     }
 
     /** About the most memory that it takes at once, with all its ranges. */
@@ -138,12 +137,11 @@ public final class FlushReader {
       if (outputs.length == 0) {
         allocate();
       }
-      try (Workspace workspace = Workspace.borrow()) {
-        groups.stream()
-            .mapToObj(file.groups::get)
-            .filter(group -> group.start() >= range.position() && group.end() <= range.end())
-            .forEach(group -> decode(group, fetched, workspace));
-      }
+      decodeGroups(
+          groups.stream().mapToObj(file.groups::get),
+          range,
+          fetched,
+          (bucket, _) -> bucket < outputs.length ? outputs[bucket] : null);
       return this;
     }
 
@@ -167,35 +165,70 @@ public final class FlushReader {
             new OffsetRows(entry.from(), entry.rows(), Math.toIntExact(entry.rows() * rowBytes));
       }
     }
+  }
 
-    private void decode(StoredGroup group, Fetched fetched, Workspace workspace) {
-      Bytes buckets = positions(group, bucketColumn, fetched, workspace);
-      Bytes offsets = positions(group, offsetColumn, fetched, workspace);
-      List<DecodedCursor> columns = new ArrayList<>();
-      for (int i = 0; i < leaves.size(); i++) {
-        if (i != bucketColumn && i != offsetColumn) {
-          columns.add(new DecodedCursor(column(group, i, fetched, workspace)));
-        }
-      }
-      Assembler assembler = new Assembler(written, columns);
-      int skipped = 0;
-      for (int row = 0; row < group.rows(); row++) {
-        int bucket = buckets.getInt(Integer.BYTES * row);
-        OffsetRows rows = bucket < outputs.length ? outputs[bucket] : null;
-        if (rows == null) {
-          skipped++;
-          continue;
-        }
-        if (skipped > 0) {
-          skipRows(columns, skipped);
-          skipped = 0;
-        }
-        assembler.writeRow(rows.output());
-        rows.endRow(offsets.getLong(Long.BYTES * row));
-      }
-      skipRows(columns, skipped);
-      columns.forEach(DecodedCursor::requireAllUsed);
+  /** The ranges that have all the rows of some buckets, which must be in the index. */
+  public List<Range> ranges(BucketIndex index, Collection<Integer> buckets) {
+    BitSet groups = new BitSet();
+    buckets.forEach(bucket -> groups.or(requireNonNull(index.get(bucket)).groups));
+    return rangesOf(groups);
+  }
+
+  /** Offers every row of a range, in the file's order. */
+  public void decode(Range range, Fetched fetched, Outputs outputs) {
+    decodeGroups(file.groups.stream(), range, fetched, outputs);
+  }
+
+  private List<Range> rangesOf(BitSet groups) {
+    List<Range> ranges = new ArrayList<>();
+    for (StoredGroup group : groups.stream().mapToObj(file.groups::get).toList()) {
+      boolean joins =
+          !ranges.isEmpty()
+              && group.start() - ranges.getLast().end() <= BRIDGED_BYTES
+              && group.end() - ranges.getLast().position() <= RANGE_BYTES;
+      long start = joins ? ranges.removeLast().position() : group.start();
+      ranges.add(new Range(start, Math.toIntExact(group.end() - start)));
     }
+    return ranges;
+  }
+
+  private void decodeGroups(
+      Stream<StoredGroup> groups, Range range, Fetched fetched, Outputs outputs) {
+    try (Workspace workspace = Workspace.borrow()) {
+      groups
+          .filter(group -> group.start() >= range.position() && group.end() <= range.end())
+          .forEach(group -> decodeGroup(group, fetched, workspace, outputs));
+    }
+  }
+
+  private void decodeGroup(
+      StoredGroup group, Fetched fetched, Workspace workspace, Outputs outputs) {
+    Bytes buckets = positions(group, bucketColumn, fetched, workspace);
+    Bytes offsets = positions(group, offsetColumn, fetched, workspace);
+    List<DecodedCursor> columns = new ArrayList<>();
+    for (int i = 0; i < leaves.size(); i++) {
+      if (i != bucketColumn && i != offsetColumn) {
+        columns.add(new DecodedCursor(column(group, i, fetched, workspace)));
+      }
+    }
+    Assembler assembler = new Assembler(written, columns);
+    int skipped = 0;
+    for (int row = 0; row < group.rows(); row++) {
+      long offset = offsets.getLong(Long.BYTES * row);
+      OffsetRows rows = outputs.of(buckets.getInt(Integer.BYTES * row), offset);
+      if (rows == null) {
+        skipped++;
+        continue;
+      }
+      if (skipped > 0) {
+        skipRows(columns, skipped);
+        skipped = 0;
+      }
+      assembler.writeRow(rows.output());
+      rows.endRow(offset);
+    }
+    skipRows(columns, skipped);
+    columns.forEach(DecodedCursor::requireAllUsed);
   }
 
   private static void skipRows(List<DecodedCursor> columns, int rows) {

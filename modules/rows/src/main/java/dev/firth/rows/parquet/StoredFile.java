@@ -87,6 +87,11 @@ public final class StoredFile {
     return Integer.toUnsignedLong(length) + TRAILER_BYTES;
   }
 
+  /** Whether Firth's encoder wrote the file that ends in this footer. */
+  public static boolean isOwn(byte[] tail) {
+    return ParquetFile.CREATED_BY.equals(footer(tail).getCreated_by());
+  }
+
   /** Whether this is a file of such rows. */
   public boolean holds(Field row) {
     return schema.equals(footer(Footer.write(row, List.of(), false, null)).getSchema());

@@ -23,7 +23,10 @@ public final class FollowChecker {
     this.ledger = ledger;
   }
 
-  /** The page must have exactly the bucket's rows from the offset up to its {@code next}. */
+  /**
+   * The page must have exactly the bucket's rows from the offset up to its {@code next}, but for
+   * those that are being erased.
+   */
   public void gotPage(UUID table, int bucket, long offset, BucketPage page) {
     History history = ledger.history(table, bucket);
     requireReached(history, page.end(), "follower's rows are decided");
@@ -31,6 +34,7 @@ public final class FollowChecker {
     Field row = layout.row(layout.schemaId());
     long expected = offset;
     for (LoggedRows run : page.rows()) {
+      expected = pastErasable(history, expected, run.offset());
       if (run.offset() != expected || run.bucket() != bucket || run.rowCount() == 0) {
         world.fail("follower's order", "a read of " + history + " at " + expected + " got " + run);
       } else if (run.schemaId() != layout.schemaId()) {
@@ -40,6 +44,7 @@ public final class FollowChecker {
       }
       expected = run.endOffset();
     }
+    expected = pastErasable(history, expected, page.next());
     if (page.next() != expected || page.end() < expected) {
       world.fail(
           "follower's order",
@@ -101,6 +106,14 @@ public final class FollowChecker {
     }
   }
 
+  private static long pastErasable(History history, long from, long to) {
+    long offset = from;
+    while (offset < Math.min(to, history.rows.size()) && history.rows.get((int) offset).erasable) {
+      offset++;
+    }
+    return offset;
+  }
+
   private void requireReached(History history, long offset, String rule) {
     // The ledger gives no offsets to writes that race with a drop.
     if (ledger.dropped(history.table)) {
@@ -119,7 +132,9 @@ public final class FollowChecker {
       if (offset < history.rows.size()) {
         Write write = history.rows.get((int) offset);
         int index = (int) (offset - write.offset);
-        if (cell(row, "key", rows, at) != write.key(index)
+        if (write.erased) {
+          world.fail("follower's rows", "the row at " + offset + " has been erased");
+        } else if (cell(row, "key", rows, at) != write.key(index)
             || cell(row, "value", rows, at) != write.value(index)
             || cell(row, "check", rows, at) != ~write.value(index)) {
           world.fail("follower's rows", "the row at " + offset + " is not that of " + write);

@@ -22,6 +22,7 @@ public final class Write {
   long sentWallMs;
   boolean loggedAfterDrop;
   boolean erasable;
+  boolean erased;
   boolean sentAfterReplacement;
   long ackedMs = -1;
   long ackedWallMs;
@@ -79,6 +80,11 @@ public final class Write {
   /** Says, before it is committed, that an erasure may remove its rows from any version. */
   public void mayBeErased() {
     erasable = true;
+  }
+
+  /** Says that its erasure has been reported as done, so no follower may get its rows. */
+  public void wasErased() {
+    erased = true;
   }
 
   public int rowCount() {

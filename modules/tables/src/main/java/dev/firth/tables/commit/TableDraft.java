@@ -269,7 +269,8 @@ final class TableDraft {
             replacement.added(),
             replacement.removed(),
             rewrite.addedBytes(),
-            rewrite.removedBytes()));
+            rewrite.removedBytes()),
+        erased == null ? Map.of() : Map.of(Snap.ERASURE, "true"));
   }
 
   /** Tells whether the marks have changed. */

@@ -38,6 +38,9 @@ public record Snap(
 
   public static final String ROOT = "root";
 
+  /** The field that marks a version in which an erasure has removed rows. */
+  public static final String ERASURE = "firth.erasure";
+
   /** The field that names the parent which a version had before that expired. */
   private static final String FIRST_PARENT = "firth.first-parent-id";
 
@@ -133,6 +136,10 @@ public record Snap(
   /** Whether it may take rows away. An append only adds, and a compaction changes no row. */
   public boolean changesRows() {
     return !appends() && !operation.equals(DataOperations.REPLACE);
+  }
+
+  public boolean erases() {
+    return own && changesRows() && summary().has(ERASURE);
   }
 
   /** Whether it stands for all the versions before the oldest that is retained. */

@@ -3,6 +3,7 @@ package dev.firth.tables.history;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.tables.Definition;
+import dev.firth.tables.StreamTable;
 import dev.firth.tables.commit.Change;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
@@ -14,6 +15,9 @@ import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Snap;
+import dev.firth.tables.replay.SurvivorSurvey;
+import dev.firth.tables.replay.Survivors;
+import dev.firth.tables.rules.Expiry;
 import dev.firth.tables.rules.Gap;
 import dev.firth.tables.rules.HistoryCut;
 import dev.firth.wire.TableRef;
@@ -95,12 +99,17 @@ public final class TableErasures {
    */
   public CompletableFuture<Long> expireBefore(
       TableRef table, long sequence, String id, long rollbacks, boolean force) {
+    // The survey may take long. The root is made from a later head, which leaves it little to add.
+    SurvivorSurvey survey = new SurvivorSurvey(context.loop(), context.storage());
     return load(table)
+        .thenCompose(found -> survivors(survey, found, found.firstFrom(sequence).orElse(null)))
+        .thenCompose(_ -> load(table))
         .thenCompose(
             found -> {
               Snap first = found.firstFrom(sequence).orElse(null);
               Long firstId = first == null ? null : first.id();
-              return root(found, first)
+              return survivors(survey, found, first)
+                  .thenCompose(survivors -> root(found, first, survivors))
                   .thenApply(
                       root ->
                           new Change.EraseHistory(
@@ -118,7 +127,23 @@ public final class TableErasures {
         .thenCompose(reach -> reach.unreached(uris));
   }
 
-  private CompletableFuture<Optional<Splice>> root(Loaded found, @Nullable Snap first) {
+  /** Empty if the table has no log, or needs no root. */
+  private CompletableFuture<Optional<Survivors>> survivors(
+      SurvivorSurvey survey, Loaded found, @Nullable Snap first) {
+    if (first == null || first.parent() == null || found.table.progress().buckets() == 0) {
+      return completedFuture(Optional.empty());
+    }
+    StreamTable table = StreamTable.of(found.definition, found.table.progress());
+    long nowMs = context.loop().wallMs();
+    return context
+        .loop()
+        .background(() -> Expiry.kept(found.history, found.definition.properties(), nowMs))
+        .thenCompose(kept -> survey.upTo(table, found.history, first, kept.horizonMs()))
+        .thenApply(Optional::of);
+  }
+
+  private CompletableFuture<Optional<Splice>> root(
+      Loaded found, @Nullable Snap first, Optional<Survivors> survivors) {
     if (first == null || first.parent() == null) {
       return completedFuture(Optional.empty());
     }
@@ -131,7 +156,9 @@ public final class TableErasures {
                 Optional.of(
                     new Splice(
                         List.of(),
-                        root.added(),
+                        root.added().stream()
+                            .map(snap -> survivors.map(left -> left.stamp(snap)).orElse(snap))
+                            .toList(),
                         root.after(),
                         root.afterList(),
                         root.deadline(),

@@ -47,7 +47,7 @@ public final class EntryFormat {
           DataFile.UPPER_BOUNDS,
           DataFile.NULL_VALUE_COUNTS);
 
-  private static final Schema ADDITIONS =
+  private static final Schema BOUNDED =
       new Schema(
           STATUS,
           SEQUENCE,
@@ -100,8 +100,8 @@ public final class EntryFormat {
         });
   }
 
-  /** A file that a manifest adds. The maps are by column ID. */
-  public record Added(
+  /** A file with its version and bounds. The maps are by column ID. */
+  public record Bounded(
       String uri,
       long bytes,
       long sequence,
@@ -109,15 +109,16 @@ public final class EntryFormat {
       @Nullable Map<Integer, ByteBuffer> upperBounds) {}
 
   @SuppressWarnings("unchecked") // The reader's schema fixes the types of the maps.
-  public static void readAdded(byte[] file, Manifest manifest, Consumer<Added> action) {
+  public static void readBounded(
+      byte[] file, Manifest manifest, Status status, Consumer<Bounded> action) {
     AvroFile.read(
         file,
-        ADDITIONS,
+        BOUNDED,
         r -> {
-          if (r.get(0, Integer.class) == ADDED) {
+          if (STATUSES.get(r.get(0, Integer.class)) == status) {
             StructLike data = r.get(2, StructLike.class);
             action.accept(
-                new Added(
+                new Bounded(
                     data.get(0, String.class),
                     data.get(1, Long.class),
                     requireNonNullElse(r.get(1, Long.class), manifest.sequence()),

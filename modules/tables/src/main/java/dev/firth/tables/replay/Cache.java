@@ -4,10 +4,12 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ final class Cache<K, V> {
   private final long limit;
   private final ToLongFunction<V> size;
   private final SequencedMap<K, Entry<V>> entries = new LinkedHashMap<>();
+  private List<Cache<?, ?>> preferred = List.of();
   private long bytes;
 
   Cache(Loop loop, long limit, ToLongFunction<V> size) {
@@ -51,6 +54,30 @@ final class Cache<K, V> {
     Optional<Entry<V>> known = Optional.ofNullable(entries.get(key));
     known.ifPresent(entry -> use(key, entry));
     return known.map(entry -> entry.value);
+  }
+
+  /** The most recently used of the loaded values that pass a test. */
+  Optional<CompletableFuture<V>> findReady(BiPredicate<K, V> test) {
+    return readyKey(test).flatMap(this::find);
+  }
+
+  void removeReady(BiPredicate<K, V> test) {
+    readyKey(test).ifPresent(this::remove);
+  }
+
+  private Optional<K> readyKey(BiPredicate<K, V> test) {
+    return entries.reversed().keySet().stream()
+        .filter(key -> ready(key) instanceof V value && test.test(key, value))
+        .findFirst();
+  }
+
+  /** From its next load on, it leaves as much of its limit unused as these caches hold. */
+  void yieldTo(List<Cache<?, ?>> others) {
+    preferred = others;
+  }
+
+  void touchAll() {
+    entries.values().forEach(entry -> entry.usedMs = loop.nowMs());
   }
 
   private CompletableFuture<V> put(K key, CompletableFuture<V> loading) {
@@ -103,7 +130,8 @@ final class Cache<K, V> {
     bytes += entry.bytes;
     use(key, entry);
     Iterator<Entry<V>> oldest = entries.values().iterator();
-    while (bytes > Math.max(limit, entry.bytes)) {
+    long room = limit - preferred.stream().mapToLong(other -> other.bytes).sum();
+    while (bytes > Math.max(room, entry.bytes)) {
       Entry<V> next = oldest.next();
       if (next.bytes > 0) {
         bytes -= next.bytes;

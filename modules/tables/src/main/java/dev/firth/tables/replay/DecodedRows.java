@@ -38,10 +38,10 @@ final class DecodedRows {
     }
   }
 
-  DecodedRows(Loop loop, FileReads reads, Footers footers, long keptBytes, long decodingBytes) {
+  DecodedRows(Loop loop, FileReads reads, Footers footers, long keptBytes, Gate decoding) {
     this.reads = reads;
     this.footers = footers;
-    this.decoding = new Gate(decodingBytes);
+    this.decoding = decoding;
     this.cache = new Cache<>(loop, keptBytes, OffsetRows::memoryBytes);
   }
 

@@ -7,7 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a manifest tells of a file that a node flushed.
+ * What a manifest tells of a file that a node flushed or, in an erasure's root, merged or copied.
  *
  * @param sequence that of the version which added it
  * @param namedMs the start of the second in which it was named, after all its rows were logged
@@ -19,7 +19,7 @@ record FlushedFile(
 
   /** The lowest and highest value of a column. */
   record Bounds(long lowest, long highest) {
-    static Bounds of(EntryFormat.Added entry, int fieldId) {
+    static Bounds of(EntryFormat.Bounded entry, int fieldId) {
       return new Bounds(
           number(entry.lowerBounds(), fieldId, 0),
           number(entry.upperBounds(), fieldId, Long.MAX_VALUE));

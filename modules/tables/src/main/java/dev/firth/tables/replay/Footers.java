@@ -10,6 +10,7 @@ import dev.firth.rows.parquet.StoredFile.Range;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,15 @@ final class Footers {
     return open.get(file.key(), () -> opening.run(cost(file.bytes()), () -> read(layout, file)));
   }
 
+  /**
+   * Empty for an erasure's copy of an imported file, or of an engine's. Those are named like a
+   * flushed file, but are no part of any log. The file is not kept open.
+   */
+  CompletableFuture<Optional<OpenFile>> openIfOwn(StreamLayout layout, FlushedFile file) {
+    return opening.run(
+        cost(file.bytes()), () -> footer(file).thenCompose(tail -> parseIfOwn(layout, file, tail)));
+  }
+
   @Nullable OpenFile ifOpen(FlushedFile file) {
     return open.ready(file.key());
   }
@@ -70,6 +80,21 @@ final class Footers {
   }
 
   private CompletableFuture<OpenFile> read(StreamLayout layout, FlushedFile file) {
+    return footer(file).thenCompose(tail -> parse(layout, file, tail));
+  }
+
+  private CompletableFuture<Optional<OpenFile>> parseIfOwn(
+      StreamLayout layout, FlushedFile file, Fetched tail) {
+    return reads
+        .parse(file.key(), () -> StoredFile.isOwn(tail.bytes()))
+        .thenCompose(
+            own ->
+                own
+                    ? parse(layout, file, tail).thenApply(Optional::of)
+                    : completedFuture(Optional.empty()));
+  }
+
+  private CompletableFuture<Fetched> footer(FlushedFile file) {
     return tail(file, firstRead(file.bytes()))
         .thenCompose(
             tail -> {
@@ -77,8 +102,7 @@ final class Footers {
               return needed > tail.bytes().length && needed < file.bytes()
                   ? tail(file, needed)
                   : completedFuture(tail);
-            })
-        .thenCompose(tail -> parse(layout, file, tail));
+            });
   }
 
   private CompletableFuture<Fetched> tail(FlushedFile file, long bytes) {

@@ -5,7 +5,9 @@ import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.tables.DataKey;
 import dev.firth.tables.StreamTable;
+import dev.firth.tables.head.Snap;
 import dev.firth.tables.manifest.EntryFormat;
+import dev.firth.tables.manifest.EntryFormat.Status;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestList;
 import dev.firth.tables.replay.Timeline.Append;
@@ -55,7 +57,19 @@ final class Listings {
   CompletableFuture<List<FlushedFile>> files(StreamTable table, Manifest manifest) {
     String key = reads.key(manifest.uri()).orElseThrow();
     return manifests.get(
-        key, () -> read(key, manifest.length(), bytes -> files(table, manifest, bytes)));
+        key,
+        () -> read(key, manifest.length(), bytes -> files(table, manifest, Status.ADDED, bytes)));
+  }
+
+  /** All of a snapshot's manifests. They are not kept. */
+  CompletableFuture<List<Manifest>> all(Snap snap) {
+    return read(reads.key(snap.manifestList()).orElseThrow(), LIST_BYTES, ManifestList::read);
+  }
+
+  /** The nodes' files that a manifest removes, in order of version. They are not kept. */
+  CompletableFuture<List<FlushedFile>> removed(StreamTable table, Manifest manifest) {
+    String key = reads.key(manifest.uri()).orElseThrow();
+    return read(key, manifest.length(), bytes -> files(table, manifest, Status.DELETED, bytes));
   }
 
   List<Cache<?, ?>> caches() {
@@ -71,14 +85,16 @@ final class Listings {
                 .thenCompose(file -> reads.parse(key, () -> parser.apply(file))));
   }
 
-  private List<FlushedFile> files(StreamTable table, Manifest manifest, byte[] bytes) {
+  private List<FlushedFile> files(
+      StreamTable table, Manifest manifest, Status status, byte[] bytes) {
     Schema schema = table.layout().schema();
     int bucketId = schema.findField(StreamLayout.BUCKET_COLUMN).fieldId();
     int offsetId = schema.findField(StreamLayout.OFFSET_COLUMN).fieldId();
     List<FlushedFile> files = new ArrayList<>();
-    EntryFormat.readAdded(
+    EntryFormat.readBounded(
         bytes,
         manifest,
+        status,
         entry -> {
           String key = reads.key(entry.uri()).orElse("");
           DataKey.parse(table.dataPrefix(), key)

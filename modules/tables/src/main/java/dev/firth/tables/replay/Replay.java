@@ -3,6 +3,7 @@ package dev.firth.tables.replay;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Storage;
 import dev.firth.tables.BucketPage;
@@ -20,8 +21,9 @@ import java.util.function.Function;
 /**
  * Reads buckets' logs from the files that were flushed, which a table's history keeps beside their
  * compacted copies. So it gives every row that was logged, without gaps, back to the history's
- * root. It makes no request and sets no timer until it is asked. The designs that were weighed are
- * in journal/decisions/reading-committed-rows.md.
+ * root. Behind an erasure's root it goes on with the {@link Survivors}. It makes no request and
+ * sets no timer until it is asked. The designs that were weighed are in
+ * journal/decisions/reading-committed-rows.md.
  */
 public final class Replay implements CommittedRows {
   private static final long IDLE_MS = 30_000;
@@ -31,13 +33,14 @@ public final class Replay implements CommittedRows {
   private final Timelines timelines;
   private final Search.Sources sources;
   private final DecodedRows rows;
+  private final SurvivorReader survivors;
   private final ReadAheadBudget budget;
   private final Map<TableRef, Cursors> tables = new LinkedHashMap<>();
   private final List<Cache<?, ?>> caches = new ArrayList<>();
 
   /**
    * How old a head a read may go by. An erasure ends no sooner than a grace period after it has
-   * raised the earliest offset, so no read that begins later gets its rows, from a cache or a file.
+   * expired the flushed files, so no read that begins later gets its rows, from a cache or a file.
    */
   private final long headAgeMs;
 
@@ -52,7 +55,13 @@ public final class Replay implements CommittedRows {
     Listings listings = new Listings(loop, reads, memoryBytes / 32 * 3);
     Footers footers = new Footers(loop, reads, memoryBytes / 8);
     this.sources = new Search.Sources(loop, listings, footers);
-    this.rows = new DecodedRows(loop, reads, footers, memoryBytes / 2, memoryBytes / 4);
+    Gate decoding = new Gate(memoryBytes / 4);
+    this.rows = new DecodedRows(loop, reads, footers, memoryBytes / 2, decoding);
+    this.survivors =
+        new SurvivorReader(
+            sources, new WindowDecoder(loop, reads, footers, decoding), memoryBytes / 3);
+    rows.cache().yieldTo(survivors.caches());
+    caches.addAll(survivors.caches());
     this.budget = new ReadAheadBudget(memoryBytes / 2);
     caches.addAll(listings.caches());
     caches.addAll(List.of(timelines.cache(), footers.cache(), rows.cache()));
@@ -108,6 +117,8 @@ public final class Replay implements CommittedRows {
               StreamTable table = timeline.table();
               if (offset < timeline.floor(bucket)) {
                 throw BucketPage.notKept(ref, bucket, offset, timeline.floor(bucket));
+              } else if (offset < timeline.flushedFrom(bucket)) {
+                return survivors.read(timeline, bucket, offset, maxBytes);
               }
               return offset < table.committed(bucket)
                   ? readCommitted(table, bucket, offset, maxBytes)
@@ -177,6 +188,7 @@ public final class Replay implements CommittedRows {
     long sinceMs = loop.nowMs() - IDLE_MS;
     tables.values().forEach(cursors -> cursors.forgetIdleSince(sinceMs));
     tables.values().removeIf(Cursors::isEmpty);
+    survivors.keepExtentsInUse();
     caches.forEach(cache -> cache.removeUnusedSince(sinceMs));
     if (!tables.isEmpty() || !caches.stream().allMatch(Cache::isEmpty)) {
       sweepLater();

@@ -77,6 +77,9 @@ final class Search {
   }
 
   CompletableFuture<Long> start() {
+    if (timeline.survivors(bucket) instanceof Survivors left) {
+      return completedFuture(left.starts().get(bucket));
+    }
     return timeline.hidesStart(bucket)
         ? earliest()
         : completedFuture(timeline.table().start(bucket));
@@ -90,6 +93,10 @@ final class Search {
 
   /** The first row in a file that may have been named at or after a time. */
   CompletableFuture<Long> offsetAt(long timeMs) {
+    if (timeline.survivors(bucket) instanceof Survivors left
+        && timeMs <= timeline.erasureRoot().timeMs) {
+      return completedFuture(Math.min(left.offsetAt(bucket, timeMs), timeline.flushedFrom(bucket)));
+    }
     return firstRow(timeline.appends(bucket, 0).filter(append -> append.timeMs >= timeMs), timeMs);
   }
 

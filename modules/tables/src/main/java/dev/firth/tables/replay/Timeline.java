@@ -1,5 +1,7 @@
 package dev.firth.tables.replay;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.rows.StreamLayout;
 import dev.firth.tables.StreamTable;
@@ -31,6 +33,11 @@ final class Timeline {
   /** The offsets before the first append. Rows below them are only in the root, and compacted. */
   private long[] base;
 
+  /** Both are null unless an erasure wrote the root. */
+  private @Nullable Survivors survivors;
+
+  private @Nullable Append erasureRoot;
+
   /** So that the next timeline parses only the snapshots that are new, or have a new list. */
   private final Map<SnapKey, Parsed> parsed = new HashMap<>();
 
@@ -43,18 +50,17 @@ final class Timeline {
     final long rows;
     final long bytes;
     final boolean root;
+    final @Nullable Survivors survivors;
 
     Parsed(Snap snap) {
       JsonNode summary = snap.summary();
-      offsets =
-          summary.path(Progress.OFFSETS).textValue() instanceof String text
-              ? Arrays.stream(text.split(",", -1)).mapToLong(Long::parseLong).toArray()
-              : new long[0];
+      offsets = offsets(summary);
       list = snap.manifestList();
       files = summary.path(SnapshotSummary.ADDED_FILES_PROP).asInt();
       rows = summary.path(SnapshotSummary.ADDED_RECORDS_PROP).asLong();
       bytes = summary.path(SnapshotSummary.ADDED_FILE_SIZE_PROP).asLong(Long.MAX_VALUE);
       root = snap.isRoot();
+      survivors = root ? Survivors.in(summary) : null;
     }
   }
 
@@ -114,12 +120,21 @@ final class Timeline {
                 || Arrays.stream(summary.offsets).sum() == summary.rows;
         base = flushes && began ? new long[table.firstBuckets()] : summary.offsets;
         reached = base;
+        survivors = summary.survivors;
+        erasureRoot = survivors == null ? null : new Append(snap, summary, base);
       }
       if (flushes && !Arrays.equals(reached, summary.offsets)) {
         appends.add(new Append(snap, summary, reached));
         reached = summary.offsets;
       }
     }
+  }
+
+  /** Where a snapshot's buckets end. Empty if the table took no streams then. */
+  static long[] offsets(JsonNode summary) {
+    return summary.path(Progress.OFFSETS).textValue() instanceof String text
+        ? Arrays.stream(text.split(",", -1)).mapToLong(Long::parseLong).toArray()
+        : new long[0];
   }
 
   long memoryBytes() {
@@ -133,6 +148,23 @@ final class Timeline {
 
   /** No lower offset can be read. Unless {@link #hidesStart}, this one can. */
   long floor(int bucket) {
+    return survivors(bucket) instanceof Survivors left
+        ? Math.min(left.floor(bucket), flushedFrom(bucket))
+        : flushedFrom(bucket);
+  }
+
+  /** Null unless the root is an erasure's, and has the bucket. */
+  @Nullable Survivors survivors(int bucket) {
+    return bucket < base.length ? survivors : null;
+  }
+
+  /** The root that has the {@link #survivors}. */
+  Append erasureRoot() {
+    return requireNonNull(erasureRoot);
+  }
+
+  /** From this offset on, the rows are in the appends. */
+  long flushedFrom(int bucket) {
     if (bucket < base.length) {
       return base[bucket];
     }

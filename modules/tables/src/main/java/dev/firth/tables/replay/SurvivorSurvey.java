@@ -1,0 +1,244 @@
+package dev.firth.tables.replay;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.store.Storage;
+import dev.firth.tables.StreamTable;
+import dev.firth.tables.head.Ancestry;
+import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Snap;
+import dev.firth.tables.head.Waves;
+import dev.firth.tables.manifest.Manifest;
+import dev.firth.tables.replay.Survivors.Mark;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Works out the {@link Survivors} of one expiry by an erasure. A follower may skip only erased
+ * rows, so each bucket's floor is raised past every row that has left the nodes' files in another
+ * way. Used on the loop.
+ */
+public final class SurvivorSurvey {
+  private static final Logger LOG = LoggerFactory.getLogger(SurvivorSurvey.class);
+  private static final long MEMORY_BYTES = 16 << 20;
+
+  private final Loop loop;
+  private final Listings listings;
+  private final Footers footers;
+  private final Map<Integer, Long> floors = new HashMap<>();
+
+  /** The last version whose removals have been looked at. */
+  private long surveyed = -1;
+
+  public SurvivorSurvey(Loop loop, Storage storage) {
+    FileReads reads = new FileReads(loop, storage);
+    this.loop = loop;
+    this.listings = new Listings(loop, reads, MEMORY_BYTES);
+    this.footers = new Footers(loop, reads, MEMORY_BYTES);
+  }
+
+  /**
+   * For a root before {@code first}. A second call looks only at the versions that are new to it.
+   *
+   * @param horizonMs what earlier erasures have left from before this time is given up
+   */
+  public CompletableFuture<Survivors> upTo(
+      StreamTable table, Metadata history, Snap first, long horizonMs) {
+    return loop.background(() -> Expiring.of(table, history, first))
+        .thenCompose(
+            expiring -> {
+              for (int bucket = 0; bucket < table.layout().buckets(); bucket++) {
+                raise(bucket, expiring.timeline.floor(bucket));
+                if (expiring.timeline.survivors(bucket) instanceof Survivors earlier) {
+                  raise(bucket, earlier.offsetAt(bucket, horizonMs));
+                }
+              }
+              return Waves.each(expiring.changes, Waves.FILES, change -> survey(table, change))
+                  .thenCompose(_ -> starts(expiring.timeline))
+                  .thenApply(
+                      starts -> {
+                        surveyed = first.sequence();
+                        return new Survivors(
+                            buckets(table).mapToObj(this::floor).toList(), starts, expiring.marks);
+                      });
+            });
+  }
+
+  /** A snapshot that may have removed files. */
+  private record Change(Snap parent, Snap snap, List<Long> offsets, boolean erases) {}
+
+  private record Expiring(Timeline timeline, List<Change> changes, List<Mark> marks) {
+    static Expiring of(StreamTable table, Metadata history, Snap first) {
+      List<Snap> snaps = new ArrayList<>(new Ancestry(history).before(first, Set.of()));
+      snaps.add(first);
+      List<Change> changes = new ArrayList<>();
+      List<Mark> marks = new ArrayList<>();
+      if (Survivors.in(snaps.getFirst().summary()) instanceof Survivors earlier) {
+        marks.addAll(earlier.marks());
+      }
+      Snap parent = null;
+      for (Snap snap : snaps) {
+        List<Long> offsets = Arrays.stream(Timeline.offsets(snap.summary())).boxed().toList();
+        if (!offsets.isEmpty()) {
+          marks.add(new Mark(snap.sequence(), snap.timestampMs(), offsets));
+          // A root already has the changes of its child.
+          if (parent != null && !parent.isRoot() && !snap.appends()) {
+            changes.add(new Change(parent, snap, offsets, snap.erases()));
+          }
+        }
+        parent = snap;
+      }
+      return new Expiring(
+          new Timeline(table, history, null), changes, thinned(marks, first.timestampMs()));
+    }
+
+    /** Each is at most two thirds as old as the last, which leaves about 20 of five days. */
+    private static List<Mark> thinned(List<Mark> marks, long lastMs) {
+      long nowMs = lastMs + 60_000;
+      List<Mark> kept = new ArrayList<>();
+      for (Mark mark : marks) {
+        if (kept.isEmpty()
+            || 3 * (nowMs - mark.timeMs()) <= 2 * (nowMs - kept.getLast().timeMs())) {
+          kept.add(mark);
+        }
+      }
+      return kept;
+    }
+  }
+
+  private CompletableFuture<List<Long>> starts(Timeline timeline) {
+    StreamTable table = timeline.table();
+    Search.Sources sources = new Search.Sources(loop, listings, footers);
+    return Futures.map(
+            buckets(table).boxed().toList(), b -> new Search(sources, timeline, b).start())
+        .exceptionallyCompose(
+            error ->
+                giveUpBelow(table, table.committed(), error)
+                    .thenApply(_ -> buckets(table).mapToObj(table::start).toList()));
+  }
+
+  private CompletableFuture<Void> survey(StreamTable table, Change change) {
+    if (change.snap.sequence() <= surveyed) {
+      return Futures.done();
+    }
+    return Futures.both(
+            listings.all(change.parent),
+            listings.all(change.snap),
+            (before, after) -> survey(table, change, before, after))
+        .exceptionallyCompose(error -> giveUpBelow(table, change.offsets, error));
+  }
+
+  private CompletableFuture<Void> survey(
+      StreamTable table, Change change, List<Manifest> before, List<Manifest> after) {
+    Snap snap = change.snap;
+    List<Manifest> written = data(after).filter(m -> m.snapshotId() == snap.id()).toList();
+    long growth = written.stream().mapToLong(m -> m.added().files() - m.deleted().files()).sum();
+    if (!snap.own() && liveFiles(before) + growth != liveFiles(after)) {
+      // The engine has not listed all that it removed.
+      return raiseAll(change.offsets);
+    }
+    return lossyUpTo(table, change, before, written)
+        .thenCompose(
+            sequence ->
+                Waves.each(
+                    written.stream().filter(m -> sequence >= 0 && m.deleted().files() > 0).toList(),
+                    1,
+                    manifest -> raisePastRemoved(table, manifest, sequence)));
+  }
+
+  /** Of the files that a change removes, those up to this version may take unerased rows along. */
+  private CompletableFuture<Long> lossyUpTo(
+      StreamTable table, Change change, List<Manifest> before, List<Manifest> written) {
+    if (change.erases) {
+      // Its copies also lack the rows that delete files had hidden.
+      return completedFuture(Manifest.lastDeleteSequence(before));
+    } else if (!change.snap.own() || change.snap.changesRows()) {
+      return completedFuture(Long.MAX_VALUE);
+    }
+    // A joined snapshot may stand for an engine's compaction too, whose files no follower reads.
+    return Futures.map(
+            written.stream().filter(m -> change.snap.synthetic() && m.added().files() > 0).toList(),
+            m -> listings.files(table, m).thenApply(own -> own.size() < m.added().files()))
+        .thenApply(foreign -> foreign.contains(true) ? Long.MAX_VALUE : Manifest.UNASSIGNED);
+  }
+
+  private CompletableFuture<Void> raisePastRemoved(
+      StreamTable table, Manifest manifest, long lastSequence) {
+    return listings
+        .removed(table, manifest)
+        .thenCompose(
+            files ->
+                Waves.each(
+                    files.stream()
+                        .filter(file -> file.sequence() <= lastSequence)
+                        .toList()
+                        .reversed(),
+                    Waves.RECORDS,
+                    file -> raisePast(table, file)));
+  }
+
+  private CompletableFuture<Void> raisePast(StreamTable table, FlushedFile file) {
+    if (buckets(table).noneMatch(bucket -> file.mayHold(bucket, floor(bucket), Long.MAX_VALUE))) {
+      return Futures.done();
+    }
+    return footers
+        .openIfOwn(table.layout(), file)
+        .thenAccept(
+            own ->
+                own.ifPresent(
+                    open ->
+                        open.index().entries().forEach(rows -> raise(rows.bucket(), rows.to()))));
+  }
+
+  /**
+   * Damage must not hold an erasure up, so it costs followers the offsets that it puts in doubt.
+   */
+  private CompletableFuture<Void> giveUpBelow(
+      StreamTable table, List<Long> offsets, Throwable error) {
+    if (!FileReads.isUnreadable(error)) {
+      return failedFuture(error);
+    }
+    LOG.warn(
+        "Followers of {} will lose old offsets: {}",
+        table.ref(),
+        Futures.cause(error).getMessage());
+    return raiseAll(offsets);
+  }
+
+  private CompletableFuture<Void> raiseAll(List<Long> offsets) {
+    IntStream.range(0, offsets.size()).forEach(bucket -> raise(bucket, offsets.get(bucket)));
+    return Futures.done();
+  }
+
+  private void raise(int bucket, long offset) {
+    floors.merge(bucket, offset, Math::max);
+  }
+
+  private long floor(int bucket) {
+    return floors.getOrDefault(bucket, 0L);
+  }
+
+  private static IntStream buckets(StreamTable table) {
+    return IntStream.range(0, table.layout().buckets());
+  }
+
+  private static Stream<Manifest> data(List<Manifest> manifests) {
+    return manifests.stream().filter(manifest -> !manifest.deletes());
+  }
+
+  private static long liveFiles(List<Manifest> manifests) {
+    return data(manifests).mapToLong(Manifest::liveFiles).sum();
+  }
+}

@@ -1,0 +1,72 @@
+"""After an erasure, each kind of follower gets all other rows under their old offsets."""
+
+import itertools
+import json
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import firth
+from dev_cluster import DevCluster, dev_cluster
+from follower import read_from_any
+from test_followers import tail
+from test_kafka_consumers import Place, consuming, create, kcat, stored, take, write
+
+TABLE = "fleet.events"
+BUCKETS = 4
+
+
+def by_place(rows: Iterable[dict[str, Any]]) -> dict[Place, int]:
+    found: dict[Place, int] = {}
+    for row in rows:
+        assert all(row["_offset"] > offset for bucket, offset in found if bucket == row["_bucket"])
+        found[row["_bucket"], row["_offset"]] = row["n"]
+    return found
+
+
+def over_http(cluster: DevCluster, bucket: int, end: int) -> Iterable[dict[str, Any]]:
+    offset = 0
+    while offset < end:
+        page = read_from_any([cluster.url], TABLE, bucket, offset)
+        assert page.next > offset
+        yield from page.rows()
+        offset = page.next
+
+
+def test_followers_pass_erased_rows_also_at_the_end_of_a_bucket(tmp_path: Path) -> None:
+    with (
+        dev_cluster(tmp_path, 1, {"FIRTH_GRACE": "2s"}) as cluster,
+        firth.Client(cluster.url) as client,
+    ):
+        create(cluster, TABLE, BUCKETS)
+        write(cluster, TABLE, (n if n % 3 else -n for n in range(1, 100)))
+        write(cluster, TABLE, range(-200, -100))
+        before = stored(cluster, TABLE, 199)
+        kept = {place: n for place, n in before.items() if n > 0}
+        ends = {b: sum(bucket == b for bucket, _ in before) for b in range(BUCKETS)}
+        assert all(before[bucket, end - 1] < 0 for bucket, end in ends.items())
+        assert kcat(cluster, TABLE) == before
+        behind = client.follow(TABLE, "earliest")
+
+        cluster.firth("erase", TABLE, "--where", "n<0")
+
+        rows = (row for bucket, end in ends.items() for row in over_http(cluster, bucket, end))
+        assert by_place(rows) == kept
+        assert kcat(cluster, TABLE) == kept
+        assert by_place(itertools.islice(behind, len(kept))) == kept
+        assert behind.poll(0).num_rows == 0
+        assert json.loads(behind.position)["offsets"] == {str(b): end for b, end in ends.items()}
+        last = json.loads(behind.position) | {"offsets": {b: end - 1 for b, end in ends.items()}}
+        in_the_gap = tmp_path / "position"
+        in_the_gap.write_text(json.dumps(last))
+        seen: dict[Place, int] = {}
+        with consuming(cluster, TABLE, BUCKETS) as consumer:
+            take(consumer, len(kept), seen)
+            write(cluster, TABLE, range(100, 140))
+            after = stored(cluster, TABLE, len(kept) + 40)
+            take(consumer, len(after), seen)
+        assert seen == after
+        assert kept | by_place(itertools.islice(behind, 40)) == after
+        assert kept | by_place(tail(cluster, TABLE, 40, "--position", str(in_the_gap))) == after
+        assert by_place(tail(cluster, TABLE, len(after), "--from", "earliest")) == after
+        behind.close()
