@@ -15,6 +15,7 @@ import pytest
 
 import firth
 from dev_cluster import eventually
+from firth._cluster import Cluster, KeptConnection
 from firth._timeouts import HANDOFF_S, SILENT_S
 
 TABLE = "test.events"
@@ -34,6 +35,7 @@ class Node(ThreadingHTTPServer):
         self.awake = threading.Event()
         self.awake.set()
         self.before: Callable[[str], object] = lambda _: None
+        self.draining = False
         self.asked: list[str] = []
         self.ignored: list[str] = []
         self.served: list[str] = []
@@ -73,7 +75,9 @@ class Handler(BaseHTTPRequestHandler):
             "buckets": [{"bucket": 0, "url": cluster[0].url}] if "/buckets" in self.path else 1,
         }
         body = json.dumps({"alive": True, "accepted": True, **STATUS, **table}).encode()
-        self.wfile.write(b"HTTP/1.1 200 OK\r\ncontent-length: %d\r\n\r\n%b" % (len(body), body))
+        closing = b"connection: close\r\n" if self.server.draining else b""
+        head = b"HTTP/1.1 200 OK\r\n%bcontent-length: %d\r\n\r\n" % (closing, len(body))
+        self.wfile.write(head + body)
 
     def _stream(self) -> None:
         self.close_connection = True
@@ -106,6 +110,14 @@ def nodes(monkeypatch: pytest.MonkeyPatch) -> Iterator[list[Node]]:
 
 def connect(nodes: list[Node], give_up_after_s: float) -> firth.Client:
     return firth.Client([node.url for node in nodes], give_up_after_s=give_up_after_s)
+
+
+def test_a_followers_request_goes_on_when_a_draining_node_closes_its_dial(
+    nodes: list[Node],
+) -> None:
+    nodes[0].draining = True
+    cluster = Cluster([nodes[0].url], lambda: None, None, give_up_after_s=60)
+    assert cluster.request("GET", BUCKETS, None, 60, kept=KeptConnection()).json()["uuid"] == "u"
 
 
 def test_a_writer_passes_three_silent_nodes_within_a_handoff(nodes: list[Node]) -> None:

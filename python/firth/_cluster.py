@@ -171,11 +171,11 @@ class Cluster:
         dial = (kept.take() if kept else None) or self._find(None)
         with contextlib.ExitStack() as closing, self._reaching(dial):
             closing.callback(dial.connection.close)
+            headers |= self.nodes.proof(dial.url)
+            dial.connection.request(method, urlsplit(dial.url).path + path, text, headers)
             if kept:
                 # A node may be paused in the middle of a long answer.
                 dial.connection.sock.settimeout(HANDOFF_S / 2)
-            headers |= self.nodes.proof(dial.url)
-            dial.connection.request(method, urlsplit(dial.url).path + path, text, headers)
             response = self._response(dial, timeout_s, silences)
             answer = response.read()
             if kept and response.status == http.HTTPStatus.OK and not response.will_close:

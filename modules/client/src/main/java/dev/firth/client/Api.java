@@ -160,6 +160,9 @@ public final class Api {
           return response;
         }
         failure = Http.failure(response.statusCode(), response.body());
+        if (failure.code() == ErrorCode.UNAVAILABLE && node.clusterTag() != null) {
+          renewTag();
+        }
       } catch (IOException e) {
         node.shun(IoThread.nowMs());
         failure = Http.unreachable(node.url(), e);
@@ -193,6 +196,18 @@ public final class Api {
       }
       Waits.sleep(Timeouts.backoffMs(tries, Timeouts.SILENT_MS, ThreadLocalRandom.current()));
     }
+  }
+
+  /** Once every node has restarted, members refuse the old tag, and only a seed can replace it. */
+  private void renewTag() {
+    Node seed = nodes.pickSeed(IoThread.nowMs(), ThreadLocalRandom.current());
+    CompletableFuture<?> unused =
+        seed.http(http)
+            .sendAsync(
+                request(seed, "GET", "/health", null, FIRST_TIMEOUT), BodyHandlers.discarding())
+            .thenAccept(
+                answer ->
+                    answer.headers().firstValue(Frames.CLUSTER_HEADER).ifPresent(nodes::tagged));
   }
 
   /** Sends a write of {@link TypedJson}. */
