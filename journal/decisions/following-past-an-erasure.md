@@ -35,6 +35,7 @@ This works because thinning never joins a version that takes rows away.
 A manifest's bounds would have saved opening the files. But they mix buckets, so dropping one old file of a busy bucket would take all of a quiet one's offsets.
 
 The root also keeps about 20 marks of times and offsets. They serve a start by time, rule out old files, and let the next erasure give up what is past the age limit. Without that, daily erasures would extend the log for ever.
+It keeps the buckets' starts too, which only the flushed files showed after a doubling by 0.3.0. My first version left such a bucket's floor at 0, below its start.
 
 ## Reading in bounded memory
 

@@ -3,7 +3,9 @@ package dev.firth.upkeep;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
 import dev.firth.tables.Flush;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.wire.ErrorCode;
@@ -411,6 +413,24 @@ class ReplayTest {
     assertThat(follower.page(0, 0, PAGE).next()).isEqualTo(4);
     assertFails(() -> follower.page(0, 4, PAGE), ErrorCode.INTERNAL, key + " is missing");
     assertThat(follower.numbers(0, 6, PAGE)).containsExactly(6, 7);
+  }
+
+  @Test
+  void anErasureKeepsTheStartOfABucketThatAnEarlierReleaseMade() {
+    Engine engine = new Engine(node, "firth.buckets", "1");
+    write(6, () -> 1 + next % 3, 0);
+    doubleBuckets(engine);
+    String key = node.loop.await(node.storage.list("catalog/tables/")).getFirst().key();
+    ObjectNode head = Json.read(node.store.get(key).join().orElseThrow().bytes(), ObjectNode.class);
+    head.put("counter", head.path("counter").asLong() + 1).remove("crc32c");
+    head.withObject("/table/progress").remove("starts");
+    node.store.put(key, Unpooled.wrappedBuffer(Json.write(head))).join();
+    write(6, () -> 1 + next % 3, 0);
+
+    erase(1);
+
+    assertThat(node.table().start(1)).isZero();
+    assertGivesAllButTheErased(follower(16 << 20));
   }
 
   @Test

@@ -70,6 +70,7 @@ public final class SurvivorSurvey {
                   .thenApply(
                       starts -> {
                         surveyed = first.sequence();
+                        buckets(table).forEach(bucket -> raise(bucket, starts.get(bucket)));
                         return new Survivors(
                             buckets(table).mapToObj(this::floor).toList(), starts, expiring.marks);
                       });
