@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -183,10 +184,15 @@ public final class LocalCluster implements AutoCloseable {
     environment.put("AWS_SECRET_ACCESS_KEY", store.secretKey());
     environment.putAll(settingsOfNode.of(index, store));
     List<String> flags =
-        List.of(
-            "-XX:MaxRAM=" + plan.nodeMemory(),
-            "-XX:ErgoHeapSizeLimit=0",
-            "-XX:InitialRAMPercentage=15");
+        new ArrayList<>(
+            List.of(
+                "-XX:MaxRAM=" + plan.nodeMemory(),
+                "-XX:ErgoHeapSizeLimit=0",
+                "-XX:InitialRAMPercentage=15"));
+    // As bin/firth does for a node of under 4g.
+    if (plan.nodeMemory().matches("[1-3][gG]|[1-3]?[0-9]{3}[mM]")) {
+      flags.add("-XX:G1HeapRegionSize=2m");
+    }
     nodes.put(index, FirthProcess.start(arguments, flags, environment, logOf(name)));
   }
 
