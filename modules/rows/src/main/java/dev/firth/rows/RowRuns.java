@@ -45,6 +45,19 @@ public final class RowRuns {
     return copies;
   }
 
+  /** The same rows, copied if they are views that would keep over twice their size in memory. */
+  @SuppressWarnings("ByteBufferBackingArray") // It asks only for the length.
+  public static List<LoggedRows> detached(List<LoggedRows> runs) {
+    long kept =
+        runs.stream()
+            .map(LoggedRows::bytes)
+            .mapToLong(b -> b.hasArray() ? b.array().length : b.capacity())
+            .sum();
+    return kept > 2 * bytes(runs)
+        ? runs.stream().flatMap(run -> copy(List.of(run)).stream()).toList()
+        : runs;
+  }
+
   /** Views of the rows from an offset on that fit in so many bytes, and at least of the first. */
   public static List<LoggedRows> cut(
       StreamLayout layout, List<LoggedRows> runs, long offset, int maxBytes) {

@@ -158,6 +158,22 @@ class FollowedRowsTest {
                 wide, Collections.nCopies(2_913, GenericRecord.create(wide).copy("key", 1))));
   }
 
+  @Test
+  void aSmallPageDoesNotKeepTheArrayThatItWasCutFrom() {
+    Schema schema =
+        new Schema(NestedField.required(RandomTable.KEY_ID, "key", Types.IntegerType.get()));
+    List<Record> rows =
+        IntStream.range(0, 1_000)
+            .mapToObj(n -> GenericRecord.create(schema).copy("key", n))
+            .toList();
+    List<LoggedRows> cut = RowRuns.cut(layoutOf(schema), List.of(run(schema, 0, rows)), 500, 50);
+
+    List<LoggedRows> page = RowRuns.detached(cut);
+
+    assertThat(page).containsExactly(run(schema, 500, rows.subList(500, 510)));
+    assertThat(page.getFirst().bytes().array()).hasSize(50);
+  }
+
   private static RowPrinter printer(StreamLayout layout, List<LoggedRows> runs) {
     return new RowPrinter(layout, runs, 1 << 30, _ -> {});
   }

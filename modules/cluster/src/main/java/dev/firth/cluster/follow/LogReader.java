@@ -198,11 +198,12 @@ public final class LogReader implements BucketReader {
   private CompletableFuture<Optional<BucketPage>> page(Read read, BucketPage found) {
     StreamLayout layout = found.table().layout();
     long end = Math.max(found.end(), read.route.end());
-    if (RowProjection.areCurrent(layout, found.rows())) {
-      return completedFuture(
-          Optional.of(new BucketPage(found.table(), found.rows(), found.next(), end)));
+    // Whoever holds a page counts only its bytes.
+    List<LoggedRows> own = RowRuns.detached(found.rows());
+    if (RowProjection.areCurrent(layout, own)) {
+      return completedFuture(Optional.of(new BucketPage(found.table(), own, found.next(), end)));
     }
-    return loop.serve(() -> RowProjection.toCurrent(layout, found.rows()))
+    return loop.serve(() -> RowProjection.toCurrent(layout, own))
         .thenApply(
             rows ->
                 Optional.of(new BucketPage(found.table(), rows, rows.getLast().endOffset(), end)));
