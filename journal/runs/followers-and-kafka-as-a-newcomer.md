@@ -2,7 +2,7 @@
 
 On 2027-01-08, from ff45d9ae on, with `firth dev` and nodes of 1200m. Nodes, store and clients shared three cores of a busy
 machine, so times say little. The scripts were throwaways. Clients: Python's requests, `firth tail`, the Python client, kcat,
-confluent-kafka 2.14, kafka-python 2.3 and KafkaJS. Java's clients ran only in the project's own tests.
+confluent-kafka 2.14, kafka-python 2.3 and KafkaJS, and briefly Kafka's and Firth's Java clients.
 
 ## What came back right
 
