@@ -236,7 +236,8 @@ final class ConsumerMembership implements Membership {
 
   @Override
   public void evictReadersOf(String table) {
-    removeAll(member -> member.subscription.tables().contains(table));
+    // A member that has seen the table missing no longer lists it, but may still commit in it.
+    removeAll(member -> member.subscription.among(List.of(table)).contains(table));
   }
 
   @Override

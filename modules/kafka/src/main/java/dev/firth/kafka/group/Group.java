@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -163,7 +164,10 @@ final class Group {
 
   /** Forgets what was kept for members that have gone. */
   void tidy() {
-    offsets.forgetUnread(members()::tables);
+    // Until they are reconciled, members may hold partitions of a table that has been dropped.
+    if (members().state() != GroupState.RECONCILING) {
+      offsets.forgetUnread(members()::tables);
+    }
     links.keySet().removeIf(member -> members().tablesOf(member).isEmpty());
   }
 }

@@ -19,6 +19,8 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConsumerProtocolTest extends GroupStories {
   private ConsumerGroupHeartbeatRequestData full(String member, int epoch, Integer... owned) {
@@ -75,6 +77,25 @@ class ConsumerProtocolTest extends GroupStories {
     accept(beat("a", -2).setInstanceId("one"));
     assertThat(given(full("b", 0).setInstanceId("one"), 1)).containsExactly(0, 1, 2, 3);
     expect(Errors.FENCED_INSTANCE_ID, beat("a", 1).setInstanceId("one"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCommitThatIsRetriedAcrossADropDoesNotReachTheNewTable(boolean hasCommitted) {
+    given(full("a", 0), 1);
+    assertThat(cluster.offsets(node, 0)).containsExactly(-1L);
+    if (hasCommitted) {
+      accept(commit("a", 1, 0, 500));
+    }
+    cluster.topics.remove(TABLE);
+    loop.advance(11_000);
+    assertThat(given(beat("a", 1), 1)).isEmpty();
+    expect(Errors.UNKNOWN_TOPIC_OR_PARTITION, commit("a", 1, 0, 600));
+
+    cluster.create(TABLE, 4);
+
+    expect(Errors.UNKNOWN_MEMBER_ID, commit("a", 1, 0, 600));
+    assertThat(cluster.offsets(node, 0)).containsExactly(-1L);
   }
 
   @Test
