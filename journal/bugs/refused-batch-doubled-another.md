@@ -14,3 +14,5 @@ After such a refusal a producer raises its epoch and renumbers all its unanswere
 A bad batch now costs its producer one retry. The first batch of an epoch has nothing before it, and is refused at once.
 
 **Not covered.** A producer also renumbers when its own `delivery.timeout.ms` ends, with any broker. Only Java's producer was tested in this race.
+
+[Recorded clients](../runs/recorded-followers-and-kafka.md) then showed the same for gaps, and one rule replaced both mechanisms.
