@@ -41,7 +41,7 @@ A fatal error for every bad record would stop producers that go on with Kafka, a
 
 ## Time
 
-The cores were shared and mostly over 80% busy, so these figures prove neither limit. In the one run with every kind of client at 35 to 83%, through ten faults:
+The cores were shared and mostly over 80% busy, so these figures prove neither limit. In a run with every kind of client at 35 to 83%, through ten faults:
 
 | | Longest wait |
 |---|---|
@@ -53,9 +53,19 @@ The cores were shared and mostly over 80% busy, so these figures prove neither l
 
 In another run, failovers kept renewing such sessions, and two groups had partitions unread for one and two minutes when it ended.
 
+## After the fixes
+
+No run had a lost, doubled or wrong row. None had a librdkafka producer with failed records.
+
+| Run | Waits over 15 s, but for stock Flight |
+|---|---|
+| Kafka clients behind one balancer, seven faults | librdkafka: 15.8 s to produce in a split, and 16.4 s to commit when a pause and a kill met slow puts |
+| Readers at random offsets, through an erasure and three faults | None |
+| Every kind of client, eight faults, 81,117 rows, at 868bba92 | Java's and Python's writes to the table whose columns kept changing, after all nodes were drained and back: up to 24.6 s. The cause was not traced. |
+
 ## Also seen, and not covered
 
-- librdkafka's producer stopped with a fatal error in two of four runs in which its table was made again.
+- librdkafka's producer stopped with a fatal error in three of five runs in which its table was made again.
 - My first check of a Kafka search by time was wrong: it ignored the records' own timestamps.
 - A process of librdkafka clients died once without a message while all nodes restarted. It did not recur without the admin client.
 - Not covered: tokens, TLS, raw values, and enough bytes to push rows out of an owner's memory.
