@@ -11,9 +11,13 @@ public final class Respite {
   /** No route or client pauses for longer than a silence, and its write must then get through. */
   private static final long QUIET_MS = Timeouts.SILENT_MS + Timeouts.OVERDUE_MS;
 
+  /** Of each {@link Timeouts#HANDOFF_MS} by the cluster's clock, this much is for urgent moves. */
+  private static final long COMMON_TURN_MS = 2_000;
+
   private final OwnedTable table;
   private final Loop loop;
   private long quietFromMs = Long.MIN_VALUE;
+  private long lateUntilMs = Long.MIN_VALUE;
 
   Respite(OwnedTable table) {
     this.table = table;
@@ -31,6 +35,7 @@ public final class Respite {
   void writesHaveWaited(long waitedMs) {
     if (waitedMs > Timeouts.SILENT_MS) {
       disturb();
+      lateUntilMs = quietFromMs;
     }
   }
 
@@ -39,9 +44,22 @@ public final class Respite {
   }
 
   public boolean isOver() {
+    noteWaitingWrites();
+    return loop.nowMs() >= quietFromMs;
+  }
+
+  /**
+   * Whether an owner that is full may give buckets away now. While writes of many keys are late,
+   * all owners do so at the same times, or their moves would follow each other without end.
+   */
+  public boolean allowsUrgentMove() {
+    noteWaitingWrites();
+    return loop.nowMs() >= lateUntilMs || loop.wallMs() % Timeouts.HANDOFF_MS < COMMON_TURN_MS;
+  }
+
+  private void noteWaitingWrites() {
     long nowMs = loop.nowMs();
     writesHaveWaited(table.coordination().longestWaitMs());
     table.settlement.open().forEach(part -> writesHaveWaited(nowMs - part.sinceMs));
-    return nowMs >= quietFromMs;
   }
 }
