@@ -14,6 +14,8 @@ Nothing was found in the owner's rows for followers, the spare folder and the co
 the trailer's aborts, checksums, the binary messages, partial frames, owners' epochs or the client's session. That rests on reading alone.
 Not read: most of the Python client, the groups' rebalancing and assignors, Metadata, and the Arrow writer.
 
+A second reading, up to 17da13e3, took in following past an erasure and the wider rule for refusals, and found nothing.
+
 ## Changed fault tests
 
 | Test | Verdict |
@@ -24,6 +26,7 @@ Not read: most of the Python client, the groups' rebalancing and assignors, Meta
 | The simulation's load, ledger, splits and Parquet view | As strict: the same draws, and exceptions only for producers' batches |
 | The audit's history, verdict and workload | As strict: produced rows have their own check. Only `--only-feeds` skips the other counts. |
 | `test_spool`, `SpooledWriterTest` | As strict about faults. A spool of 4,000 bytes need hold only 3,400 and not 3,700, as its index takes room. |
+| `FollowChecker`, `ErasureStoriesTest` | Gaps are allowed only over rows that are being erased, and an erased row now fails |
 | `bench`'s gateways | The same rows, now in the order of their buckets and in one piece, so the client no longer joins them |
 | The audit's check of delivered offsets, and `test_kafka_producer_faults` | Weaker, and rightly: librdkafka may report no offset, by its implicit acknowledgement. A wrong one still fails, and Java's must be exact. The second test had not failed so. |
 
@@ -37,7 +40,7 @@ Two tests had been weakened earlier:
 
 ## Removed safeguards
 
-`bin/remove-safeguards` ran the 31 entries whose files had changed, and the seeds caught 29, each within 800. Two passed 5,000 seeds:
+`bin/remove-safeguards` ran the 31 entries whose files had changed, and the seeds caught 29, each within 800. Two passed 5,000 seeds, as they do at 374beaea:
 
 | Removed | Caught instead by |
 |---|---|
