@@ -8,7 +8,7 @@
 | The same, but the engine expires nothing, and Firth expires the removal between the engine's two loads | The same |
 | Remove a file, and expire everything before that version | The file stays on the store, and no later pass finds it |
 
-Any table without the [guard branch](../thinning-history.md#the-guard-branch) could meet it: one that takes no streams, or a streaming one whose history had not yet joined a compaction.
+Any table without the [guard branch](../decisions/thinning-history.md#the-guard-branch) could meet it: one that takes no streams, or a streaming one whose history had not yet joined a compaction.
 The loss needs an engine to register a path again, as one does to undo a delete. The leak needs only a delete and then an expiry.
 
 **Cause.** With one branch, the library deletes every file that an expired snapshot marks as removed, and does not look whether a retained one has it.
@@ -23,7 +23,7 @@ The guard prevents both, but was added only for the shapes of history that Firth
 
 Only the last was built.
 
-**Cost.** More tables have the branch. They also get what comes with it: the newest expired snapshot stays for a minute, and an expiry that also removes schemas or specs [can fail a reader once](../expiry-fails-readers.md).
+**Cost.** More tables have the branch. They also get what comes with it: the newest expired snapshot stays for a minute, and an expiry that also removes schemas or specs [can fail a reader once](expiry-fails-readers.md).
 Files that leaked earlier stay until an engine removes orphans.
 
 **Tests.** Three in `EnginesExpiryTest`, each of which fails on 0.3.0. The test of the race first passed there too: it let Firth collect for so long that the manifests were gone before the library read them.

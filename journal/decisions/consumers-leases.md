@@ -2,7 +2,7 @@
 
 ## The problem
 
-A Spark stream that had stopped for 7.5 minutes failed with "Cannot load current offset", and Flink's source likewise. Only 200 versions keep their IDs ([thinning](../thinning-history.md)).
+A Spark stream that had stopped for 7.5 minutes failed with "Cannot load current offset", and Flink's source likewise. Only 200 versions keep their IDs ([thinning](thinning-history.md)).
 The manual's cure was a tag, which has to be set before the crash, with a token that may drop the table.
 
 ## Why not every version

@@ -40,7 +40,7 @@ The first grows by about 0.15 s for each million, which would be a minute after 
 ## How a plan names its files
 
 A list of its own would have doubled the plan, and so halved the 200,000 files that one can hold. Nodes instead pick URIs out of `inputs`, by a documented rule.
-[That was once rejected](../import-repeat-with-other-parts.md) as tying nodes to one planner. It has the gain that the plans of 0.3.0 already have this form, so their files can be recorded after the upgrade.
+[That was once rejected](../bugs/import-repeat-with-other-parts.md) as tying nodes to one planner. It has the gain that the plans of 0.3.0 already have this form, so their files can be recorded after the upgrade.
 A million files in one plan needed [inputs in pages](a-million-input-files.md), which came later.
 
 A plan that names no file counts as one, by its inputs and options. So the claims, the outlines and the hashes of values are gone. A nightly job whose inputs are only shard numbers must now say `append`.

@@ -21,7 +21,7 @@ We thought of writing it only after 2 s, which would make quick reports free. Bu
 
 Clients choose a node at random for each call. So a worker is seldom waiting on the node that finds a bad file, and each next node would do the work again to find it again. The claim therefore keeps an unheard refusal, for one caller.
 
-**How many copies at once.** S3 wants hundreds, and a store of a few disks was [swamped by 128](../copies-swamp-a-slow-store.md). The window starts at 32, and doubles with each round in which copies reach 35 MB/s.
+**How many copies at once.** S3 wants hundreds, and a store of a few disks was [swamped by 128](../bugs/copies-swamp-a-slow-store.md). The window starts at 32, and doubles with each round in which copies reach 35 MB/s.
 In `CopierTest` it reaches 512 on a store like S3, and stays under 64 on one that copies 500 MB/s in all. Copies have their own pool of connections, so that the log never waits for one.
 
 **Large files** go in parts of 256 MiB, 16 at once. A part that fails is repeated by itself: at 3% refused, a copy of 75 parts would otherwise fail nine times in ten.

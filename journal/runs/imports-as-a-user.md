@@ -1,6 +1,6 @@
 # The imports of 0.4.0, tried as a user would
 
-A tester who had not written them worked from the manual, on `firth dev` with three nodes and a store latency of 5-20 ms, at commit 4ec0042f.
+They were tried from the manual alone, on `firth dev` with three nodes and a store latency of 5-20 ms, at commit 4ec0042f.
 PyIceberg read the results, except those of the saved forms, which `firth scan` read. Everything shared three cores, so there are no timings.
 
 ## What held

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * Keeps the JVM's optimising compiler away from code that runs once for each commit or timer. That
  * is most of a node's code, and optimising it takes a tenth of a node's CPU in its first minutes.
  * It gains next to nothing, since such code waits for cold caches however it is compiled. See
- * journal/calm-path.md.
+ * journal/decisions/calm-path.md.
  */
 final class CompilerDirectives {
   private static final Logger LOG = LoggerFactory.getLogger(CompilerDirectives.class);

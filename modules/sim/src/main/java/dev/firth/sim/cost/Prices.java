@@ -2,7 +2,7 @@ package dev.firth.sim.cost;
 
 /**
  * What a warm node pays for its work, in microseconds of a core of speed 1. They come from profiles
- * of real nodes; journal/simulation-with-costs.md says which.
+ * of real nodes; journal/decisions/simulation-with-costs.md says which.
  */
 final class Prices {
   /** Any task, with its part of waking the thread. */

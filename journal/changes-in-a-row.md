@@ -1,17 +1,0 @@
-# Changes of columns in a row starve a Python write (open)
-
-**Found** once on a crowded machine, as a wait of 28 s. It was then repeated on three real nodes with a store of 200 ms, and 20 writes of 16 keys a second for 30 s.
-
-| Columns change | Doublings | Longest wait |
-|---|---|---|
-| Never | None, three | 1.1 s, 5.2 s |
-| 2 s after each change is answered | None, three | 5.9 s, 9.6 s |
-| 0.2 s after | None, three | 12.0 s, 23.8 s |
-| 0.2 s after, for 25 s | Two | 20.3 s, and 8.1 s with Arrow data |
-
-**Cause.** A node turns back dicts that were converted for an earlier [revision](table-revisions.md), even if no column that they use has changed. The client looks the table up, converts its backlog and opens a new stream.
-That took 2 to 4 s, and by then the next change had come. One write was converted six times. Doublings only add to the wait.
-
-**No fix was tried.** The client cannot win that race. The node would have to tell that a batch means the same under both revisions, and a mistake there puts values in the wrong column, which is worse than a wait. The Java client was not tried.
-
-**Test.** `test_changes_in_a_row.py` adds a column just after each lookup, and so needs no clock. It is expected to fail with seven changes, and passes with two.
