@@ -12,7 +12,7 @@ The shares of one write also travelled apart. That needed tokens, timers for sib
 
 ## What was built
 
-The client sends a write whole, to one bucket's owner. That coordinator splits it and packs waiting writes into a bundle. The steps are in [architecture.md](../../docs/architecture.md#whole-writes).
+The client sends a write whole, to one bucket's owner. That coordinator splits it and packs waiting writes into a bundle. The steps are in [architecture.md](../../docs/architecture.md#a-write-of-many-keys).
 The choices were these. Only the whole was measured, not each against its alternative.
 
 | Question | Options | Chosen, and why |
