@@ -1,4 +1,4 @@
-"""A short run of the black-box audit. docs/guarantees.md tells how to make a long one."""
+"""A short run of the black-box audit. audit/README.md tells how to make a long one."""
 
 import subprocess
 import sys

@@ -1,4 +1,4 @@
-"""Runs this host's part of a benchmark on many hosts. See docs/benchmarking.md."""
+"""Runs this host's part of a benchmark on many hosts. See README.md beside this file."""
 
 import argparse
 import os

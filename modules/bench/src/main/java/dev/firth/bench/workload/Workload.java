@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A workload file. docs/benchmarking.md describes each field. */
+/** A workload file. workloads/README.md describes each field. */
 public record Workload(
     String name,
     String description,
