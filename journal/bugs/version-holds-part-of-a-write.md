@@ -11,7 +11,7 @@ So a logged share must be able to come to nothing.
 
 ## The fix
 
-It is two-phase commit with the store as its judge: see [whole writes](../../docs/architecture.md#a-write-of-many-keys). It holds under faults too. Senders only add a token and a count, so routes, retries, tickets and grants are as they were.
+It is two-phase commit with the store as its judge, and has since been replaced by [bundles](../decisions/bundles.md). It holds under faults too. Senders only add a token and a count, so routes, retries, tickets and grants are as they were.
 
 The choice that keeps it small is that an owner logs nothing else of the table from its vote until the outcome. A tentative part then has ordinary entries with ordinary offsets, and an heir only leaves some parts out.
 Seals, epochs, the head and `Cuts` are unchanged. A table without such writes stores the same bytes, and its 3,000 first seeds pass.

@@ -52,7 +52,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This process's place in the cluster, through one incarnation after another. Used on the loop. */
+/**
+ * This process's membership of the cluster. It runs one {@link Incarnation} at a time, and starts a
+ * new one when the last has been fenced. Used on the loop.
+ */
 public final class Cluster implements Writes, Owners {
   private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
 

@@ -7,9 +7,9 @@ import dev.firth.store.Storage;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The latest heartbeat that this process knows to have landed. Nothing on the store is newer, so a
- * store that has come back with an old or empty disk lacks it. A node that rejoined such a store
- * would carry on from the past, and acknowledge writes on top of what was lost.
+ * Detects a store that has come back with an old or empty disk, by checking that it still has the
+ * last heartbeat that this process wrote. A node must not rejoin such a store, since it would
+ * acknowledge new writes on top of lost ones.
  */
 final class LastHeartbeat {
   private static final long RETRY_MS = 500;

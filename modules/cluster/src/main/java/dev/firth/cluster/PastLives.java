@@ -14,8 +14,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * This process's incarnations that have logged rows and ended. Until one is retired, rows that it
- * acknowledged may be in no version, so the process has not been drained.
+ * Tracks this process's earlier incarnations that logged rows. A drain waits until they are all
+ * retired, because until then rows that they acknowledged may be uncommitted.
  */
 final class PastLives {
   private final Loop loop;

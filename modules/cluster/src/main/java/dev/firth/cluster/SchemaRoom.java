@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The memory for the schemas of the tables that take writes on this node. When it is short, idle
- * tables give theirs up. A table that still finds none takes no writes here for now.
+ * The memory budget for the schemas of tables that take writes on this node. When it is full, idle
+ * tables' schemas are evicted. If that frees too little, the table's writes are refused for now.
  */
 final class SchemaRoom {
   /** Any node can spare this much, however little it caches. */

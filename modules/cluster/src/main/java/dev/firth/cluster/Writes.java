@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Where writes enter a node, whatever carried them. Used on the loop. */
+/** The entry point for writes on a node, shared by all protocols. Used on the loop. */
 public interface Writes {
   /**
    * How often a busy log closes a segment. An acknowledgement waits for every earlier segment too,

@@ -20,13 +20,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The damage that one process knows of on the store. Used on the loop.
+ * The register of damaged objects that this process has found on the store. Used on the loop.
  *
- * <p>Code that meets damage throws a {@link DamagedException}, which by itself keeps that code from
- * writing or deleting. This register adds the rest. {@link #guard} stops a table's writes, has
- * {@link Storage} refuse to swap the object, and repeats a check until it passes. {@link #report}
- * only tells the operator, for work that holds up what it must by failing, and that tries again by
- * itself.
+ * <p>Code that meets damage throws a {@link DamagedException}, which stops it from writing or
+ * deleting. It then registers the object in one of two ways. {@link #guard} stops the table's
+ * writes, makes {@link Storage} refuse to swap the object, and repeats a check until it passes.
+ * {@link #report} only tells the operator, and is for work that is safe while it fails and retries
+ * by itself.
  */
 public final class Damage {
   private static final Logger LOG = LoggerFactory.getLogger(Damage.class);

@@ -3,7 +3,7 @@ package dev.firth.store;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 
-/** An object on the store is not what this node knows that it must be. */
+/** An object on the store is missing, corrupt, or older than this node knows that it must be. */
 public final class DamagedException extends FirthException {
   private static final long serialVersionUID = 1L;
   private static final String MISSING = "is missing";

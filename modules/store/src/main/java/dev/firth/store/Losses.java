@@ -4,8 +4,8 @@ import dev.firth.runtime.Loop;
 import java.util.function.BooleanSupplier;
 
 /**
- * Tells a store that loses or refuses requests at random from one that is slow or down. Only in the
- * first does a later try often succeed ahead of the first.
+ * Detects a store that drops or refuses requests at random, as opposed to one that is slow or down.
+ * The sign is that retries often succeed before the first try does.
  */
 final class Losses {
   /** About so many of the latest requests count. */

@@ -10,10 +10,10 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * High-water marks of records whose counters only rise. A mark is raised after its record and
- * before a client is answered on the record's word. So even a process that has never seen the
- * record can tell that it is lost or has gone back. A mark that is lost or corrupt proves nothing,
- * and is written anew.
+ * High-water marks for records whose counters only rise. Each is a separate object, raised after
+ * its record is written and before any answer that depends on the write. So even a process that has
+ * never seen the record can tell that it is lost or stale. A missing or corrupt mark proves
+ * nothing, and is written again.
  */
 public final class Marks {
   /** It sorts before the records, so a copy that is made in key order has no mark ahead of one. */

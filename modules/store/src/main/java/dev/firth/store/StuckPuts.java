@@ -17,9 +17,9 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
- * The puts that are overdue or have failed, and what they say about this node. When its link is
- * merely full, or one of the store's machines has stalled, other puts like them land. Keys are
- * alike when their first folder and their extension are.
+ * Tracks overdue and failed puts, to tell whether this node cannot write some kind of object. If
+ * its link is merely full, or one of the store's machines has stalled, other puts of that kind
+ * still land. Keys are of one kind when they have the same first folder and extension.
  */
 public final class StuckPuts {
   /**

@@ -1,4 +1,4 @@
 package dev.firth.tables;
 
-/** All that tables need of the cluster. A class that needs only one part takes that. */
+/** The cluster as this module sees it. Prefer one of the narrower interfaces that it extends. */
 public interface Owners extends Membership, Letters, BucketLogs, TableChanges {}

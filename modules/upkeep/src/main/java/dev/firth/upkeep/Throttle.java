@@ -1,8 +1,8 @@
 package dev.firth.upkeep;
 
 /**
- * Slows one table's writers while its compaction is behind. Membership report the files that they
- * have flushed, and are told how long to pause, so that all together make files at half the rate at
+ * Slows one table's writers while its compaction is behind. Owners report the files that they have
+ * flushed, and are told how long to pause, so that together they make files at half the rate at
  * which compaction removes them.
  */
 final class Throttle {

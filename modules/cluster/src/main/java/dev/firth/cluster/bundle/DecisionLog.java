@@ -18,10 +18,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Numbers this incarnation's bundles over all tables, and keeps their outcomes for its heartbeats.
+ * Numbers this incarnation's bundles across all tables, and keeps their outcomes for its heartbeats
+ * to publish.
  *
- * <p>A commit takes effect at once, as heirs would come to the same outcome from the logs. An abort
- * takes effect only when the record has it, as they might not.
+ * <p>A commit takes effect at once, because heirs would derive the same outcome from the logs. An
+ * abort takes effect only once a heartbeat has stored it, because heirs that found every part
+ * logged would otherwise commit the bundle.
  */
 final class DecisionLog {
   private final Context context;

@@ -35,10 +35,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * An heir's try at the {@link Verdict} on a sealed coordinator. A bundle that the frozen record
- * leaves open counts if the coordinator's log has its beginning, every owner's log has its part,
- * and the bundle before it counts. That holds for all that the coordinator can have committed,
- * since each owner is first kept from logging more: by a call if it lives, and else by a seal.
+ * Works out the {@link Verdict} on the undecided bundles of a coordinator whose log is sealed.
+ *
+ * <p>It first stops each owner from logging more of them: by a call if the owner is alive, and
+ * otherwise by a seal. A bundle then counts if the coordinator's log has its begin note, every
+ * owner's log has its part, and the bundle before it counts. Every bundle that the coordinator can
+ * have committed passes that test.
  */
 final class Inquest {
   private final Context context;

@@ -18,7 +18,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Tells from its owners' findings whether a write is new, a repeat, or other rows under its ID. */
+/**
+ * Combines the owners' answers to a proposal, and decides whether a write is new, is a duplicate,
+ * or reuses an ID for different rows.
+ */
 final class Judge {
   private final OwnedTable table;
 

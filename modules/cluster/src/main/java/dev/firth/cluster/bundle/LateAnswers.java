@@ -11,8 +11,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answers that came so late that their senders may have given up. A retry is answered from
- * here. Asking the owners again would take as long as before, and the sender might give up again.
+ * Caches answers that took so long that the sender may have timed out, so that its retry is
+ * answered at once. Asking the owners again would be just as slow, and could time out again.
  */
 final class LateAnswers {
   private record Sent(int schemaId, long digest, int bucket, boolean spread, int buckets) {

@@ -32,12 +32,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass that deletes the packs of write IDs that nothing names, or can come to name. A pack
- * holds runs of many buckets, which move apart, so no one node can tell alone.
+ * One pass of garbage collection over the packs of write IDs. A pack holds runs of many buckets,
+ * which move to different nodes, so the pass must read every node's references.
  *
- * <p>A name travels one way: from its writer to the writer's holdings, and from there to a bucket
- * record, which keeps it for as long as a later owner might use it. The pass reads in that order,
- * so it cannot miss a name that is on the move. No step depends on time.
+ * <p>A reference to a pack moves in one direction: from its writer's memory to the writer's
+ * holdings, and from there to a bucket record, which keeps it while a later owner might need it.
+ * The pass reads in that same order, so it cannot miss a reference that is moving. No step depends
+ * on time.
  */
 public final class IdCollector {
   private static final long MIN_PERIOD_MS = 3_000;

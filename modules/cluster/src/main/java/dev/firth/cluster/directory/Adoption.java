@@ -21,10 +21,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Starts to own a bucket, if its record and its table's head agree on where it goes on. The head
- * must lie within the record's tails, or at its start if it has none. Otherwise one of the two has
- * gone back. Rows that were taken then would repeat committed offsets or leave a gap, and reach no
- * version.
+ * Starts to own a bucket, after checking that its record and its table's head agree on the next
+ * offset. The head's offset must lie within the record's tails, or equal the record's start if it
+ * has none. Otherwise one of the two objects is stale, and new rows would repeat committed offsets
+ * or leave a gap, and so could never be committed.
  */
 final class Adoption {
   private final Context context;

@@ -39,8 +39,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Finds a bucket's owner, giving it one if it has none, and adopts the buckets that turn out to be
- * this node's. So no bucket depends on anyone having seen an event: a write is enough to revive it.
+ * Looks up a bucket's owner, assigns one if it has none, and adopts the bucket if its record names
+ * this node. Any write triggers this, so a lost notification cannot leave a bucket without an
+ * owner.
  */
 public final class Directory {
   /** An owner that is silent when its bucket is sought is a suspect this much later. */

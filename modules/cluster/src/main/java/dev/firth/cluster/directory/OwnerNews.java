@@ -23,9 +23,9 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Word of buckets' new owners, which saves other nodes from reading their records. It says only
- * what a record has said, so late news is like a slow read. If it is lost, the next write to the
- * bucket has the same effect.
+ * Broadcasts changes of ownership, which saves other nodes a read of the bucket's record. A message
+ * only repeats what the record said, so a late one is no worse than a slow read. If one is lost,
+ * the next write to the bucket finds the new owner.
  */
 public final class OwnerNews {
   private static final String NEWS = "new-owners";

@@ -16,9 +16,9 @@ import org.apache.iceberg.StructLike;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table's part of the {@link FileBacklog}. A share owes a file for each of its partitions that
- * the table's open flush does not have yet. The first few are free, so a table that is partitioned
- * by time, and written in time, never owes any.
+ * Counts the files that one table's open flush will need, for the {@link FileBacklog}. A share is
+ * charged one file for each partition that it adds to the flush. The first few are free, so a table
+ * that is partitioned by time and gets current rows is never charged.
  */
 public final class FileAccount {
   /** What {@link #charge} returns for a share that must be sent again later. */

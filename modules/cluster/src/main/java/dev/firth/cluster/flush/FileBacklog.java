@@ -5,9 +5,10 @@ import static dev.firth.cluster.FlowLimits.WAIT_MS;
 import dev.firth.runtime.Loop;
 
 /**
- * What a node owes for files, beyond the first few of each flush. It has a {@link Window} of its
- * own, since files use up store requests where rows use up bandwidth. In one window for both, a
- * single write to thousands of partitions would stop every other table for seconds.
+ * Limits the files that a node has yet to upload, beyond the first few of each flush. Files use up
+ * store requests while rows use up bandwidth, so they have a {@link Window} of their own. With one
+ * window for both, a single write to thousands of partitions would stop every other table for
+ * seconds.
  */
 final class FileBacklog {
   private final Loop loop;

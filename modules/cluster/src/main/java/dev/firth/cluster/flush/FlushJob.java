@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of one flush, from the first that joins it until a head covers them. */
+/** One flush in progress, from its first row until the table's head has committed it. */
 final class FlushJob {
   final List<Section> sections = new ArrayList<>();
   final List<PartRef> parts = new ArrayList<>();

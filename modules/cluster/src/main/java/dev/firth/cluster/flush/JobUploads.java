@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes files on the store of one table's flushes once they are cut, however often that fails. */
+/** Encodes and uploads one table's flushes once they are cut, and retries those that fail. */
 final class JobUploads {
   private static final Logger LOG = LoggerFactory.getLogger(JobUploads.class);
   private static final long RETRY_MS = 500;

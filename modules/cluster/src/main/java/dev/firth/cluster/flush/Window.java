@@ -7,12 +7,12 @@ import dev.firth.runtime.Loop;
 import java.util.ArrayDeque;
 
 /**
- * How much a node may owe: what it has lately paid, and a burst. As in TCP, that clocks itself to
- * whatever is slowest, be it the CPU, the link or the store.
+ * A congestion window on unfinished work: it allows as much as the node has recently completed,
+ * plus a burst. As in TCP, it adapts to the slowest resource, be it the CPU, the link or the store.
  *
- * <p>What a node paid a moment ago may be more than it can pay now. So the window also closes while
- * work queues. <i>Lateness</i> is the time that the slowest stage takes, as a multiple of what it
- * may take. The window is whole at 1 and shut at 2.
+ * <p>The node may have slowed down since, so the window also shrinks while work queues.
+ * <i>Lateness</i> is the time that the slowest stage takes, divided by the time allowed for it. The
+ * window is fully open at a lateness of 1, and shut at 2.
  */
 final class Window {
   private static final double SHUT = 2;

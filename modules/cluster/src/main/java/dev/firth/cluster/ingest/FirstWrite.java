@@ -7,9 +7,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a bucket that has been idle since its adoption read its record again before it takes a write.
- * Until the owner commits a row, the head agrees with the record before this one too. So if the
- * record is lost or goes back, a process that has seen neither gives the bucket a second owner.
+ * Reads a bucket's record again before its first write, if it has been idle since it was adopted.
+ * Until this owner commits a row, the head is also consistent with the previous record. So if the
+ * store lost the latest record meanwhile, another process could have given the bucket a second
+ * owner.
  */
 final class FirstWrite {
   private final Loop loop;

@@ -6,9 +6,8 @@ import dev.firth.cluster.flush.Backlog;
 import java.util.ArrayDeque;
 
 /**
- * The room that has been promised to one table's senders. It does not matter which sender uses
- * which grant, so a share need only say that it has one. A claim to more than was granted gains
- * nothing.
+ * The credit that has been granted to one table's senders and not yet used. Grants are pooled, so a
+ * share only says that it has one. A sender gains nothing by claiming more than was granted.
  */
 final class Grants {
   private static final class Grant {

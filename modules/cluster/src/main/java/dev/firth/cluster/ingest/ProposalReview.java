@@ -11,9 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An owner's look at one {@link Proposal}. It waits for nothing: what must first be read or decided
- * is set in motion, and the write is reported as unknown. So no other write waits for it, and no
- * coordinator waits for another while it holds a claim.
+ * An owner's check of the writes in one {@link Proposal}. It never blocks: if a write needs a read
+ * or an undecided outcome, it starts that work and reports the write as unknown. So one slow write
+ * delays no other, and no coordinator waits for another while it holds a reserved ID.
  */
 final class ProposalReview {
   private final OwnedTable table;

@@ -4,8 +4,9 @@ import dev.firth.runtime.Loop;
 import dev.firth.wire.Timeouts;
 
 /**
- * Tells whether a table's writers have caught up since its last handoff or failure. A write of many
- * keys waits for the handoff of any of its buckets, so one that can wait must not follow at once.
+ * Tells whether a table's writers have caught up since its last handoff or failure. Moves that are
+ * not urgent wait for this, because a write of many keys is delayed by the handoff of any of its
+ * buckets, and handoffs in a row would add up.
  */
 public final class Respite {
   /** No route or client pauses for longer than a silence, and its write must then get through. */

@@ -6,8 +6,9 @@ import dev.firth.cluster.Context;
 import dev.firth.wire.Place;
 
 /**
- * A set of the latest tickets of {@link Place}s. It forgets the older half when it is full, so it
- * must hold only what lets a share go on: then forgetting can cost a retry, but never the order.
+ * A bounded set of recent tickets; see {@link Place}. When full, it forgets the older half. Use it
+ * only where a ticket's presence permits a share: then forgetting one can cause a retry, but never
+ * a reordering.
  */
 public final class Tickets {
   private static final int FEWEST_SLOTS = 64;

@@ -3,7 +3,10 @@ package dev.firth.cluster.log;
 import dev.firth.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
 
-/** What keeps a loss by the store from passing unseen between two heartbeats. */
+/**
+ * Hooks that the log calls for each segment, so that data which the store loses between two
+ * heartbeats is noticed.
+ */
 public interface LogGuard {
   /** For a log whose writer has no record. */
   LogGuard NONE =

@@ -20,9 +20,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Says once more which buckets a segment changes. It ends that segment, and the next repeats it. It
- * is read only when the index is corrupt or the segment missing. Without it, every bucket of the
- * segment's writer would have to stop.
+ * A redundant list of the buckets that a segment changes, stored at its end and again in the next
+ * segment. It is read only when the index is corrupt or the segment is missing, so that only those
+ * buckets have to stop.
  */
 final class SegmentTrailer {
   /** The trailer ends with its segment's slot, its own length and its checksum. */

@@ -10,9 +10,10 @@ import dev.firth.runtime.Timing;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Tells a node's heirs how far its log has got, just before its writers are told. The heir that
- * freezes the record writes that into it. Otherwise a segment that is lost after the last heartbeat
- * would pass for the log's end. Nothing waits for the word to arrive.
+ * Sends a node's log position to its heirs just before it acknowledges writes. The heir that
+ * freezes the node's record stores that position in it. Otherwise, if the store lost a segment
+ * written after the last heartbeat, the log would simply seem shorter. Acknowledgements do not wait
+ * for the message to arrive.
  */
 public final class LogEnds implements LogGuard {
   private static final String TELL = "log-end";

@@ -6,9 +6,9 @@ import dev.firth.runtime.Timing;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * When a process whose incarnation has ended may join again. It stays out twice as long each time
- * that follows closely on the last, and while what it gave way for lasts. But the rest of the
- * cluster may fail meanwhile, and a poor node is better than none.
+ * Decides when a process may rejoin after its incarnation has ended. The delay doubles with each
+ * failure that closely follows the last, and lasts while the cause does. But a faulty node is
+ * better than none, so it rejoins sooner if the rest of the cluster fails.
  */
 public final class RejoinBackoff {
   private final Loop loop;

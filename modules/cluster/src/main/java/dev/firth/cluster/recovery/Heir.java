@@ -23,7 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Acts on what the health sees: takes over dead nodes, and clears away retired ones. */
+/**
+ * Starts takeovers of the nodes that failure detection finds dead, and cleans up after retired
+ * ones.
+ */
 public final class Heir {
 
   private final Context context;

@@ -24,8 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Makes a table's head cover the rows in a sealed log. Any number of nodes may do so at once, with
- * the log's own writer among them: the head's offsets take each row from only one.
+ * Commits a table's rows from a sealed log. Any number of nodes may do so at once, including the
+ * log's own writer. A commit must continue the head's offsets exactly, so each row is committed
+ * once.
  */
 final class Rescue {
 

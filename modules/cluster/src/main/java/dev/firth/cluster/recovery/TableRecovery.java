@@ -30,7 +30,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * What a sealed incarnation left of one table.
+ * One table's state in a sealed log, which a takeover must recover.
  *
  * @param bucketCount how many buckets the table has, or 0 if it was not held at that checkpoint
  * @param held its buckets at its last checkpoint

@@ -28,9 +28,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Carries frames between incarnations through the store. Like a peer's connection, it may lose,
- * delay or repeat them. A node lists its letters only after someone has rung its bell, so while all
- * is well this costs two small reads a second.
+ * Carries frames between incarnations through the store, as objects called letters. Like a
+ * connection to a peer, it may lose, delay or repeat them. A sender also changes the recipient's
+ * <i>bell</i>, a small object that each node polls, and only then does the recipient list its
+ * letters. So a healthy node pays only for that poll.
  */
 public final class Letterbox {
   private static final Logger LOG = LoggerFactory.getLogger(Letterbox.class);

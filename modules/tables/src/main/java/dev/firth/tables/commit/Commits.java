@@ -17,8 +17,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Takes this node's changes to their tables' committers, and answers other nodes' offers. Which
- * node swaps a head is only a matter of speed.
+ * Sends this node's changes to their tables' committers, and handles those that other nodes send
+ * here. It is safe for any node to swap a head: having one committer only avoids lost races.
  */
 public final class Commits {
   /** How often a node that serves loads of a table tells its committer so. */

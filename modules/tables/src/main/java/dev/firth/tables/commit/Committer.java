@@ -19,11 +19,11 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table's queue on one node. It decides when to swap, and gives each swap all that waits.
- * Flushes wait in a {@link FlushGathering} until they make a version.
+ * Queues one table's changes on one node, and commits all that are waiting with one swap of the
+ * head. Flushes wait in a {@link FlushGathering} until together they make a version.
  *
- * <p>Outside commits go in batches of their own, in turns with the rest. When one is refused as
- * stale, flushes and rewrites are held back for a moment so that its retry can get in.
+ * <p>Engines' commits go in batches of their own, which alternate with the rest. When one is
+ * refused as stale, flushes and rewrites are held back briefly so that its retry can succeed.
  */
 final class Committer {
   private static final int MAX_WAITING = 4096;

@@ -21,10 +21,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Tells the other nodes of a damaged head or manifest. Only merges and upkeep read manifests, and
- * only one node may hold the evidence against a head, while any other might swap it. Whoever is
- * told reads the object, and goes by what it finds. Of other damage, such as only heirs meet, they
- * are told so that they can name it to the writers that wait.
+ * Tells other nodes about damaged objects.
+ *
+ * <p>Any node may swap a head, but perhaps only one has read the damaged manifest or has the
+ * evidence that the head is stale. A node that is told reads the object itself, and acts on what it
+ * finds. Other damage, such as only heirs see, is passed on so that every node can name it to
+ * waiting writers.
  */
 public final class DamageNews {
   private static final String CHECK = "tables.check-damage";

@@ -24,8 +24,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * What one head's retained versions reach, by URI. An object that cannot be read fails the search,
- * so nothing is ever judged unreachable for want of an answer.
+ * Finds the URIs that one head's retained versions refer to. If any object cannot be read, the
+ * whole search fails, so that a failed read never makes a live file look like garbage.
  */
 public final class Reach {
   private final Context context;

@@ -12,8 +12,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Has a table's files take turns, by their size, at being read and parsed. No head tells that size,
- * so the first read of a large file only finds it out. Work that has a turn must wait for no other.
+ * Limits how many bytes of tables' files are being read and parsed at once. Heads do not record
+ * files' sizes, so the first read of a large file only discovers its size. Work that holds a turn
+ * must not wait for another turn, or it could deadlock.
  */
 public final class Lane implements ReachedFiles.Source {
   /** A file this small waits for no other, so ordinary tables are not held up by large ones. */

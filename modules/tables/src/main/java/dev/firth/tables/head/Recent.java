@@ -7,8 +7,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A value for each table in use, within a budget of memory. The least recently used go first, in an
- * order that owes nothing to chance.
+ * A per-table LRU cache with a memory budget. Its order of eviction is deterministic, as the
+ * simulation requires.
  */
 public final class Recent<V> {
   private final Loop loop;

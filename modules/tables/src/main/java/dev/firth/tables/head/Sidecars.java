@@ -15,9 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Checksums of the Iceberg files that hold none: those of engines, and of release 0.1.0. Each is an
- * object whose name says it all, so none is ever replaced. An engine that writes a file again for
- * another try of its commit just adds a second.
+ * Stores checksums for Iceberg files that contain none: those of engines, and of release 0.1.0.
+ * Each checksum is encoded in the name of a separate object, so none is ever overwritten. If an
+ * engine rewrites a file when it retries a commit, the file gets a second one.
  */
 public final class Sidecars {
   /** An engine's search for orphans passes over names that start with an underscore. */
