@@ -1,8 +1,10 @@
 """A backup that is taken as the manual says restores every acknowledged row, and its write IDs."""
 
 import os
-import re
+import random
 import signal
+import socket
+import sys
 from pathlib import Path
 
 import pyarrow as pa
@@ -10,10 +12,10 @@ import pytest
 from pyarrow import fs
 
 import firth
-from dev_cluster import ROOT, DevCluster, await_exit, dev_cluster, eventually
+from dev_cluster import DevCluster, await_exit, dev_cluster, eventually
 from test_damage import create, damage, get, put, write
 from test_kafka_groups import group_offset
-from test_manual import run_example
+from test_manual import examples, run_example
 
 
 def keys(cluster: DevCluster) -> list[str]:
@@ -66,16 +68,46 @@ def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how
             client.close()
 
 
-def test_the_drill_works_on_another_store_and_another_prefix_is_refused(tmp_path: Path) -> None:
-    back_up, restore = re.findall(
-        r"```python\n(.*?)```", (ROOT / "docs/backup.md").read_text(), re.S
+def three_free_ports() -> int:
+    """The first of three adjacent free ports, below those that the system hands out."""
+    while True:
+        first = random.randrange(21_100, 21_990)
+        try:
+            for port in range(first, first + 3):
+                socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            continue
+        return first
+
+
+def drill_script(table: str) -> str:
+    """The manual's drill as one script, on free ports."""
+    start_store, check = examples("docs/backup.md", "sh")
+    script = "\n".join(
+        [
+            "trap 'kill -9 $(jobs -p)' EXIT",
+            "unset FIRTH_ENDPOINT",
+            start_store,
+            'curl -so /dev/null --retry 60 --retry-delay 1 --retry-connrefused "$AWS_ENDPOINT_URL"',
+            f"{sys.executable} <<'END'\n{examples('docs/backup.md', 'python')[1]}END",
+            check.replace("fleet.events", table),
+        ]
     )
+    port = three_free_ports()
+    return script.replace("9470", str(port)).replace("9471", str(port + 1))
+
+
+def test_the_drill_works_on_another_store_and_another_prefix_is_refused(tmp_path: Path) -> None:
+    back_up, restore = examples("docs/backup.md", "python")
     with dev_cluster(tmp_path, nodes=1) as cluster:
         create(cluster, "test.kept")
         acknowledge(cluster, "w:0")
         cluster.read("test.kept", 1)
         cluster.nodes[0].stop()
         run_example(cluster, "python", back_up, tmp_path)
+        printed = run_example(cluster, "sh", drill_script("test.kept"), tmp_path)
+        assert "1" in printed.splitlines()
+        assert "damage" not in printed.lower()
 
         for key in keys(cluster):
             put(cluster, f"copy/{key}", get(cluster, key))

@@ -74,7 +74,7 @@ def test_a_damaged_head_is_shown_stops_only_its_table_and_heals(tmp_path: Path) 
 def test_the_manuals_steps_free_the_name_of_a_head_that_was_lost_under_writes(
     tmp_path: Path,
 ) -> None:
-    manual = (ROOT / "docs/operating.md").read_text().partition("### Giving up a lost head")[2]
+    manual = (ROOT / "docs/troubleshooting.md").read_text().partition("# Giving up a lost head")[2]
     free_name = re.findall(r"```json\n(.*?)```", manual, re.S)[0]
     with dev_cluster(tmp_path, nodes=1) as cluster:
         for table in ["test.hurt", "test.well"]:

@@ -106,7 +106,7 @@ A node reads a small table's head and one of its records when it first forwards 
 
 ### Losing the store's machines
 
-One to three nodes took 5 or 10 MB/s and an import. The stand-in rows are from an earlier build. Waits include the store's outage. MinIO was `RELEASE.2025-01-20`, [set up for Firth](../../docs/operating.md#on-minio).
+One to three nodes took 5 or 10 MB/s and an import. The stand-in rows are from an earlier build. Waits include the store's outage. MinIO was `RELEASE.2025-01-20`, [set up for Firth](../../docs/stores.md#minio).
 
 | Store | Fault | Result |
 |---|---|---|
