@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a group knows of one table, never of a later one with its name. Safe for any thread. */
 final class KnownTable {
-  private static final int COORDINATORS = 4;
-  private static final int LARGE_WRITE_BYTES = 128 << 10;
 
   private static final long REFRESH_MS = 60_000;
 
@@ -127,24 +125,18 @@ final class KnownTable {
     TableLayout latest = layout;
     // After a doubling, rows that were of one bucket may be of two. A restore may undo a doubling.
     boolean spread = all.bucket() == Rows.ANY_BUCKETS || own.buckets() != latest.buckets();
+    int bucket =
+        spread
+            ? Coordinators.bucket(
+                latest.table(), latest.buckets(), own.homeOf(id), all.bytes().remaining())
+            : all.bucket();
     return new Payload(
-        route(spread ? coordinator(own.homeOf(id), latest, all.bytes().remaining()) : all.bucket()),
+        route(bucket),
         spread ? Payload.SPREAD : own.buckets(),
         own.schemaId(),
         new Basis(revision, Basis.NO_SPEC, claim, own.schemaChecksum()),
         all.rowCount(),
         all.bytes().slice());
-  }
-
-  /**
-   * The bucket whose owner is to coordinate a writer's spread writes. Each coordinator calls every
-   * owner, so a table's writers share a few, and more only if their writes are large.
-   */
-  private static int coordinator(int home, TableLayout layout, int bytes) {
-    int buckets = layout.buckets();
-    int count = Math.min(buckets, bytes < LARGE_WRITE_BYTES ? COORDINATORS : 4 * COORDINATORS);
-    return Math.floorMod(
-        layout.table().hashCode() + (long) home % count * buckets / count, buckets);
   }
 
   /**
