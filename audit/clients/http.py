@@ -41,7 +41,12 @@ class Reply:
     answered: float
     status: int
     body: bytes
-    etag: str
+    headers: dict[str, str]
+    """By their names in lower case."""
+
+    @property
+    def etag(self) -> str:
+        return self.headers.get("etag", "")
 
     @property
     def final(self) -> bool:
@@ -90,11 +95,12 @@ class Http:
                 _connect(connection)
             connection.request(method, url.removeprefix(node), data, fields)
             response = connection.getresponse()
-            status, answer, etag = response.status, response.read(), response.getheader("ETag", "")
+            status, answer = response.status, response.read()
+            received = {name.lower(): value for name, value in response.getheaders()}
         except (OSError, HTTPException) as error:
             connection.close()
-            status, answer, etag = 0, repr(error).encode(), ""
-        return Reply(node, sent, time.monotonic(), status, answer, etag)
+            status, answer, received = 0, repr(error).encode(), {}
+        return Reply(node, sent, time.monotonic(), status, answer, received)
 
     def _connection(self, scheme: str, host: str, timeout: float) -> HTTPConnection:
         kept: dict[str, HTTPConnection] = vars(self._connections)

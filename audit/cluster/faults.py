@@ -183,11 +183,11 @@ class Faults:
     def _strike(
         self, victims: list[Process], seconds: float, faults: list[dict[str, object]]
     ) -> None:
-        self._cluster.set_store_faults(
+        self._cluster.target.store.set_faults(
             [fault | {"access_key": victim.name} for victim in victims for fault in faults]
         )
         time.sleep(seconds)
-        self._cluster.set_store_faults([])
+        self._cluster.target.store.set_faults([])
 
     def _storm(self, victims: list[Process], seconds: float) -> None:
         """Every node fails again and again, so that heirs and drains are themselves interrupted."""

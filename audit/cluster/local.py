@@ -1,6 +1,5 @@
 """A store and some nodes on this machine, with TLS and tokens."""
 
-import json
 import os
 import secrets
 import signal
@@ -10,11 +9,6 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from urllib.request import Request, urlopen
-
-from botocore.auth import S3SigV4Auth
-from botocore.awsrequest import AWSRequest
-from botocore.credentials import Credentials
 
 from audit.clients.http import Http
 from audit.cluster.network import Network
@@ -81,8 +75,8 @@ class LocalCluster:
         logs = folder / "logs"
         logs.mkdir()
         certificate, key = _make_certificate(folder)
-        store_ports, ports = _free_ports(free, 2 if cuts else 1), _free_ports(free, 3 * nodes)
-        twin_http, twin_flight, twin_kafka, *kafka_ports = _free_ports(free, 3 + nodes)
+        store_ports, ports = free_ports(free, 2 if cuts else 1), free_ports(free, 3 * nodes)
+        twin_http, twin_flight, twin_kafka, *kafka_ports = free_ports(free, 3 + nodes)
         endpoint = f"http://{'localhost' if cuts else '127.0.0.1'}:{store_ports[0]}"
         store = Store(endpoint, "us-east-1", "audit", secrets.token_hex(16))
         token_secret = secrets.token_hex(32)
@@ -137,13 +131,6 @@ class LocalCluster:
                 if not process.running() or time.monotonic() > deadline:
                     raise RuntimeError(f"{process.name} did not become ready; see its log")
                 time.sleep(0.1)
-
-    def set_store_faults(self, faults: list[dict[str, object]]) -> None:
-        store, body = self.target.store, json.dumps({"faults": faults}).encode()
-        request = AWSRequest("POST", store.endpoint + "/_firth/faults", data=body)
-        keys = Credentials(store.access_key, store.secret_key)
-        S3SigV4Auth(keys, "s3", store.region).add_auth(request)
-        urlopen(Request(request.url, body, dict(request.headers)), timeout=30).close()
 
 
 @contextmanager
@@ -202,7 +189,7 @@ def _make_certificate(folder: Path) -> tuple[str, str]:
     return certificate, key
 
 
-def _free_ports(free: range, count: int) -> list[int]:
+def free_ports(free: range, count: int) -> list[int]:
     """Below the ephemeral range, where no outgoing connection takes a killed node's port.
 
     As `firth dev` does, this holds the UDP port of each number as a lock until the process ends.

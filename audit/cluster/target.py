@@ -6,8 +6,12 @@ import json
 import time
 from dataclasses import dataclass
 from typing import Any
+from urllib.request import Request, urlopen
 
 import boto3
+from botocore.auth import S3SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials
 from pyarrow import fs
 
 
@@ -36,6 +40,14 @@ class Store:
     def client(self) -> Any:
         session = boto3.Session(self.access_key, self.secret_key, region_name=self.region)
         return session.client("s3", endpoint_url=self.endpoint)
+
+    def set_faults(self, faults: list[dict[str, object]]) -> None:
+        """Only the stand-in store takes these."""
+        body = json.dumps({"faults": faults}).encode()
+        request = AWSRequest("POST", self.endpoint + "/_firth/faults", data=body)
+        keys = Credentials(self.access_key, self.secret_key)
+        S3SigV4Auth(keys, "s3", self.region).add_auth(request)
+        urlopen(Request(request.url, body, dict(request.headers)), timeout=30).close()
 
     def iceberg_properties(self) -> dict[str, str]:
         return {

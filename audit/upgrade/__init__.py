@@ -1,0 +1,1 @@
+"""Fills a store with the real earlier releases, and checks it after an upgrade to this code."""
