@@ -14,10 +14,12 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random histories, against a map of everything that was accepted. */
+@Tag("slow")
 class ModelTest {
   private static final class Model {
     final Map<String, Sighting.Recent> accepted = new HashMap<>();

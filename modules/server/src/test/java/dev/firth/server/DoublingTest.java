@@ -22,11 +22,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Doubling a table's buckets on whole nodes, with the Java client. */
 @Timeout(90)
+@Tag("slow")
 class DoublingTest {
   private static final String COLUMNS =
       "flag boolean, tags list<string>, pose struct<x double, id uuid>, counts map<string, decimal(9,2)>, mac fixed(3), robot string, n int";

@@ -8,11 +8,13 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
+@Tag("slow")
 class DrainTest {
   private static final byte[] ROW = TestCluster.row("a", 1).getBytes(UTF_8);
 

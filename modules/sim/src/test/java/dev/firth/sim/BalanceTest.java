@@ -16,8 +16,10 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 
 /** Two tables of 32 buckets, in each of which one bucket takes ten times the writes of the rest. */
+@Tag("slow")
 class BalanceTest {
   private static final int BUCKETS = 32;
   private static final int HOT_BUCKET = 7;

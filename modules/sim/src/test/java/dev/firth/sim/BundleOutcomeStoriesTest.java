@@ -18,8 +18,10 @@ import dev.firth.sim.world.Request;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 
 /** A bundle has one outcome, whoever dies, and whatever becomes of the object that states it. */
+@Tag("slow")
 final class BundleOutcomeStoriesTest {
   private static final String VERDICTS = "verdicts/";
 

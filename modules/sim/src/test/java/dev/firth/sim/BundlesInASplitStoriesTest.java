@@ -12,8 +12,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 
 /** Four gateways write while five nodes are cut from each other in various ways. */
+@Tag("slow")
 final class BundlesInASplitStoriesTest {
   private static final int BUCKETS = 32;
 

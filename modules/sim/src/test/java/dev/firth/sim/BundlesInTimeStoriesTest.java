@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Writes of several keys keep their times through cuts, repeats and wrong clocks. */
+@Tag("slow")
 final class BundlesInTimeStoriesTest {
   @Test
   void writesAreAcknowledgedInTimeThoughAllNodesAreCutFromEachOther() {

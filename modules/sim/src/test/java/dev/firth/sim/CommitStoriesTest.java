@@ -15,11 +15,13 @@ import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Ways in which conditional puts and commits have gone wrong elsewhere. */
+@Tag("slow")
 class CommitStoriesTest {
   static List<Arguments> conditionalPuts() {
     List<Mishap> mishaps =

@@ -9,11 +9,13 @@ import dev.firth.sim.world.Violation;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs in which CPU, bytes and connections cost something. */
+@Tag("slow")
 class CostsTest {
   private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 

@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 
 /** Cuts that leave every node alive, and its heartbeats landing. */
+@Tag("slow")
 class CutStoriesTest {
   private static final Predicate<Request> DATA = request -> request.key().endsWith(".parquet");
   private static final String STALE_COMMIT =

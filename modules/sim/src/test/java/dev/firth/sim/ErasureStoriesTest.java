@@ -17,10 +17,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Rows are erased from a table that takes streams and is compacted, while nodes fail. */
+@Tag("slow")
 class ErasureStoriesTest {
   private static final String PATH = "fleet.frames/e";
   private static final long GRACE_MS = 4_000;

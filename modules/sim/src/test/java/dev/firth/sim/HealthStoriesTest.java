@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which nodes are replaced, how soon, and which are left alone. */
+@Tag("slow")
 class HealthStoriesTest {
   private static final Predicate<Request> DATA_PUT = request -> Step.of(request) == Step.DATA;
 

@@ -23,9 +23,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs a large cluster, whose size the property {@code firth.sim.nodes} sets. */
+@Tag("slow")
 class LargeClusterTest {
   private static final int NODES = Integer.getInteger("firth.sim.nodes", 60);
   private static final long MEASURED_MS = 30_000;

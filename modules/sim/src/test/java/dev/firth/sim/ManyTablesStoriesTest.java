@@ -15,10 +15,12 @@ import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node inherits more tables than it recovers at a time. */
+@Tag("slow")
 class ManyTablesStoriesTest {
   private static final int TABLES = 800;
   private static final int WANTED = 3;

@@ -12,10 +12,12 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.Place;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store refuses some of a table's puts, from every node, and takes others. */
+@Tag("slow")
 class RefusedPutsStoriesTest {
   @Stories
   void aTableOverItsQuotaIsSetAside(long seed) {

@@ -6,10 +6,12 @@ import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Machines that go on working, but slowly. Each story must hold for all of its seeds. */
+@Tag("slow")
 final class SlowMachinesStoriesTest {
   private static final int SEEDS = 30;
   private static final long SPELL_MS = 6_000;

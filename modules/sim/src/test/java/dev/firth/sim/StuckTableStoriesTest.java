@@ -16,8 +16,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 
 /** A table that cannot be committed stops only itself, for however long, and loses nothing. */
+@Tag("slow")
 class StuckTableStoriesTest {
   private static final String HEAD = Keys.head(Story.TABLE);
 

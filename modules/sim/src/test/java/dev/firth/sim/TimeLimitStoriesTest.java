@@ -12,12 +12,14 @@ import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Faults that leave the 10 s or the 15 s little to spare. All of a test's seeds must keep to them.
  */
+@Tag("slow")
 class TimeLimitStoriesTest {
   private static final int SEEDS = 30;
 

@@ -15,12 +15,14 @@ import dev.firth.tables.Ticks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A version has all rows of a write of several keys, or none. */
+@Tag("slow")
 final class WholeWriteStoriesTest {
 
   /** A client that writes to some buckets at once, and to one of them alone in between. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.FieldSource;
  * Nodes share one clock, which follows the store's. The simulation holds every version to the true
  * times of its writes, and allows for a wrong clock only what a reading of the store's cannot tell.
  */
+@Tag("slow")
 final class WrongClockStoriesTest {
   static final List<Arguments> JUMPS =
       LongStream.range(0, 20)

@@ -28,6 +28,7 @@ import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.CherrypickAncestorCommitException;
 import org.apache.iceberg.exceptions.DuplicateWAPCommitException;
 import org.apache.iceberg.util.SnapshotUtil;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Engines' deletes, overwrites, staged writes, rollbacks and expiry go on beside streams,
  * compaction and thinning. A row is the name of the file that first held it.
  */
+@Tag("slow")
 final class HistoryModelTest extends HistoryFixture {
   /** The rows of the files that compaction wrote. */
   private final Map<String, Set<String>> compacted = new HashMap<>();

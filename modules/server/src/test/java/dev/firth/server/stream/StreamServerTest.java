@@ -31,8 +31,10 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class StreamServerTest extends StreamFixture {
   @Test
   void framesAreReadHoweverTheyAreSplit() {

@@ -6,10 +6,12 @@ import dev.firth.sim.cost.Hardware;
 import dev.firth.sim.cost.StoreServers.Size;
 import dev.firth.sim.scenario.Plan.Site;
 import dev.firth.sim.world.World;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writers may wait for a cluster that has too much to do, but it should go on working. */
+@Tag("slow")
 class OverloadTest {
   @Test
   @ExpectedToFail(
