@@ -697,6 +697,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [What an hour showed, and what moving buckets costs](runs/soak.md)
 - [Runs of 0.2.0, and the limits that they missed](runs/runs-of-0.2.md)
 - [The known faults of 0.2.0, and what became of each](runs/known-faults-of-0.2.md)
+- [Rewriting the users' manual for a newcomer](decisions/manual-for-a-newcomer.md)
 - [The caveats and contradictions of 0.2.0's manual, and what became of each](runs/caveats-of-0.2.md)
 - [Trials of known faults that nobody had run again](runs/known-faults-tried.md)
 - [The reproductions of 0.2.0's bugs, run again](runs/rerun-of-the-reproductions.md)
