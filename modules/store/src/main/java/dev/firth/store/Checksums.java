@@ -6,6 +6,7 @@ import dev.firth.runtime.Crc;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.stream.IntStream;
 
 /**
  * Checksums inside the JSON and Avro objects that Firth writes. Neither format has one, and a
@@ -78,8 +79,9 @@ public final class Checksums {
     if (at < JSON_LABEL.length || !holds(object, 0, JSON_START)) {
       return false;
     }
-    byte[] mended = ByteBuffer.wrap(object.clone()).put(at - JSON_LABEL.length, JSON_LABEL).array();
-    return holds(mended, at, digits(mended, at));
+    ByteBuffer fields = ByteBuffer.wrap(object, 0, at - JSON_LABEL.length);
+    return IntStream.range(at, at + DIGITS).allMatch(i -> HexFormat.isHexDigit(object[i]))
+        && holds(object, at, digits(fields, ByteBuffer.wrap(JSON_LABEL), after(object, at)));
   }
 
   /** Where the object's checksum is, or -1. */
@@ -96,8 +98,15 @@ public final class Checksums {
 
   /** The CRC32C of everything but its own digits. */
   private static byte[] digits(byte[] object, int at) {
-    ByteBuffer after = ByteBuffer.wrap(object).position(at + DIGITS);
-    return ascii(HexFormat.of().toHexDigits(Crc.of(ByteBuffer.wrap(object, 0, at), after)));
+    return digits(ByteBuffer.wrap(object, 0, at), after(object, at));
+  }
+
+  private static byte[] digits(ByteBuffer... pieces) {
+    return ascii(HexFormat.of().toHexDigits(Crc.of(pieces)));
+  }
+
+  private static ByteBuffer after(byte[] object, int digitsAt) {
+    return ByteBuffer.wrap(object).position(digitsAt + DIGITS);
   }
 
   private static boolean holds(byte[] object, int at, byte[] part) {

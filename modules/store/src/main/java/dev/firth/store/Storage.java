@@ -1,23 +1,21 @@
 package dev.firth.store;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.store.Requests.Verb;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,37 +37,15 @@ public final class Storage {
   private static final byte[] TRIAL = new byte[TRIAL_BYTES];
 
   /** A whole object's size is not known before it is read. */
-  private static final long RECORD_BYTES = 1 << 20;
-
-  private static final long LARGE_BYTES = 256 << 10;
-
-  private enum Verb {
-    READ,
-    LIST,
-    WRITE,
-    DELETE
-  }
+  static final long RECORD_BYTES = 1 << 20;
 
   private final Loop loop;
   private final Store store;
-  private final Hedges smallHedges;
-  private final Hedges largeHedges;
-
-  /**
-   * Copies under new keys have their own budget, as futile copies to a slow key use up the other.
-   */
-  private final Hedges renamedHedges;
-
-  private final Losses losses;
+  private final Requests requests;
   private final Damage damage;
   private final StuckPuts stuckPuts;
   private final Marks marks;
-  private final RequestBudget reads;
-  private final RequestBudget writes;
   private final Listeners listeners;
-
-  /** Null if each request has that of its key. */
-  private final @Nullable Priority priority;
 
   private static final class Listeners {
     Consumer<String> slow = _ -> {};
@@ -84,33 +60,21 @@ public final class Storage {
   public Storage(Loop loop, Store store, BooleanSupplier knownLossy) {
     this.loop = loop;
     this.store = store;
-    this.smallHedges = new Hedges(64);
-    this.largeHedges = new Hedges(3);
-    this.losses = new Losses(loop, knownLossy);
-    this.renamedHedges = new Hedges(16, smallHedges);
+    this.requests = new Requests(loop, knownLossy);
     this.damage = new Damage(loop);
     this.stuckPuts = new StuckPuts(loop);
     this.marks = new Marks(loop, this);
-    this.reads = new RequestBudget(loop);
-    this.writes = new RequestBudget(loop);
     this.listeners = new Listeners();
-    this.priority = null;
   }
 
   private Storage(Storage shared, Priority priority) {
     this.loop = shared.loop;
     this.store = shared.store;
-    this.smallHedges = shared.smallHedges;
-    this.largeHedges = shared.largeHedges;
-    this.renamedHedges = shared.renamedHedges;
-    this.losses = shared.losses;
+    this.requests = new Requests(shared.requests, priority);
     this.damage = shared.damage;
     this.stuckPuts = shared.stuckPuts;
     this.marks = shared.marks;
-    this.reads = shared.reads;
-    this.writes = shared.writes;
     this.listeners = shared.listeners;
-    this.priority = priority;
   }
 
   /** This same storage, for requests that all have one priority. */
@@ -120,7 +84,7 @@ public final class Storage {
 
   /** How many requests, and keys of deletes, the store has answered with "slow down". */
   public long throttledRequests() {
-    return reads.totalThrottled() + writes.totalThrottled();
+    return requests.throttled();
   }
 
   public StuckPuts stuckPuts() {
@@ -129,7 +93,7 @@ public final class Storage {
 
   /** The budget for putting again, under new keys, what is slow to land. */
   public Hedges renamedHedges() {
-    return renamedHedges;
+    return requests.renamedHedges();
   }
 
   public Marks marks() {
@@ -141,8 +105,7 @@ public final class Storage {
    * have waited so that it would not.
    */
   public boolean lossy() {
-    long sinceMs = loop.nowMs() - Losses.MEMORY_MS;
-    return losses.many() || reads.heldUrgentSince(sinceMs) || writes.heldUrgentSince(sinceMs);
+    return requests.lossy();
   }
 
   public Damage damage() {
@@ -166,7 +129,8 @@ public final class Storage {
 
   /** Reads an object of up to a few megabytes. Read larger ones by range. */
   public CompletableFuture<Optional<Blob>> get(String key) {
-    return attempts(Verb.READ, key, RECORD_BYTES, () -> store.get(key))
+    return requests
+        .attempts(Verb.READ, key, RECORD_BYTES, () -> store.get(key))
         .whenSlow(() -> listeners.slow.accept(key))
         .run()
         .thenApply(found -> verified(key, found));
@@ -174,7 +138,8 @@ public final class Storage {
 
   /** As {@link #get(String)}, for an object of about this size, which may be large. */
   public CompletableFuture<Optional<Blob>> get(String key, long bytes) {
-    return transfer(Verb.READ, key, bytes, () -> store.get(key))
+    return requests
+        .transfer(Verb.READ, key, bytes, () -> store.get(key))
         .whenSlow(() -> listeners.slow.accept(key))
         .run()
         .thenApply(found -> verified(key, found));
@@ -182,7 +147,8 @@ public final class Storage {
 
   /** As {@link #get(String)}, but of a longer object it reads the start, which tells the size. */
   public CompletableFuture<Optional<Blob>> getUpTo(String key, int bytes) {
-    return attempts(Verb.READ, key, RECORD_BYTES, () -> store.getRange(key, 0, bytes))
+    return requests
+        .attempts(Verb.READ, key, RECORD_BYTES, () -> store.getRange(key, 0, bytes))
         .whenSlow(() -> listeners.slow.accept(key))
         .run()
         .thenApply(found -> found.filter(Blob::isWhole).isPresent() ? verified(key, found) : found);
@@ -210,14 +176,16 @@ public final class Storage {
 
   /** See {@link Store#getRange}. */
   public CompletableFuture<Optional<Blob>> getRange(String key, long offset, int length) {
-    return transfer(Verb.READ, key, length, () -> store.getRange(key, offset, length))
+    return requests
+        .transfer(Verb.READ, key, length, () -> store.getRange(key, offset, length))
         .whenSlow(() -> listeners.slow.accept(key))
         .run();
   }
 
   /** See {@link Store#refresh}. */
   public CompletableFuture<Optional<Blob>> refresh(String key, Blob known) {
-    return attempts(Verb.READ, key, known.objectSize(), () -> store.refresh(key, known))
+    return requests
+        .attempts(Verb.READ, key, known.objectSize(), () -> store.refresh(key, known))
         .whenSlow(() -> listeners.slow.accept(key))
         .run()
         .thenApply(found -> verified(key, found));
@@ -229,6 +197,11 @@ public final class Storage {
    */
   public CompletableFuture<Void> put(String key, byte[] bytes) {
     return put(key, Unpooled.wrappedBuffer(Checksums.add(bytes)));
+  }
+
+  /** As {@link #put(String, byte[])}, for several objects at once. */
+  public CompletableFuture<Void> putAll(Map<String, byte[]> objects) {
+    return Futures.each(objects.entrySet(), object -> put(object.getKey(), object.getValue()));
   }
 
   /** As {@link #put(String, byte[])}. The caller keeps the body alive until the future ends. */
@@ -256,9 +229,7 @@ public final class Storage {
           tries.put(key, put);
           return put.thenApply(_ -> key);
         };
-    long bytes = (long) body.readableBytes() * loop.scale();
-    Hedges hedges = bytes > LARGE_BYTES ? largeHedges : renamedHedges;
-    return followed(first, attempts(Verb.WRITE, first, bytes, hedges, attempt), () -> true)
+    return followed(first, requests.renamingPut(first, body.readableBytes(), attempt), () -> true)
         .run()
         .thenApply(
             winner -> {
@@ -295,22 +266,13 @@ public final class Storage {
   /** Writes a marker, again if it exists, for the sake of its modification time. */
   public CompletableFuture<Void> touch(String key, byte[] bytes) {
     ByteBuf body = Unpooled.wrappedBuffer(bytes);
-    return attempts(Verb.WRITE, key, bytes.length, () -> store.put(key, body)).run();
+    return requests.attempts(Verb.WRITE, key, bytes.length, () -> store.put(key, body)).run();
   }
 
   /** See {@link Store#copy}. It is one try, since a second should go to another key. */
   public CompletableFuture<Boolean> copy(String from, String etag, long size, String to) {
-    int cost = CopyPlan.of(size).parts();
-    return writes
-        .take(priority(to), cost, false)
-        .thenCompose(
-            _ -> {
-              long sentMs = loop.nowMs();
-              return store
-                  .copy(from, etag, size, to)
-                  .whenCompleteAsync(
-                      (_, error) -> writes.answered(sentMs, false, cost, error), loop);
-            });
+    return requests.writeOnce(
+        to, CopyPlan.of(size).parts(), () -> store.copy(from, etag, size, to));
   }
 
   /**
@@ -376,14 +338,14 @@ public final class Storage {
 
   /** See {@link Store#list}. */
   public CompletableFuture<List<Listed>> listPage(String prefix, String after) {
-    return attempts(Verb.LIST, prefix, 4 * RECORD_BYTES, () -> store.list(prefix, after)).run();
+    return requests
+        .attempts(Verb.LIST, prefix, 4 * RECORD_BYTES, () -> store.list(prefix, after))
+        .run();
   }
 
   /** Deletes any number of keys. That is always background work. */
   public CompletableFuture<Void> delete(List<String> keys) {
-    List<CompletableFuture<Void>> batches = new ArrayList<>();
-    return deleteFrom(List.copyOf(keys), 0, batches)
-        .thenCompose(_ -> Futures.each(batches, Function.identity()));
+    return new Deletion(store, requests, damage, keys).run();
   }
 
   public String uri(String key) {
@@ -436,7 +398,9 @@ public final class Storage {
   private Attempts<PutResult> writing(
       String key, long bytes, Supplier<CompletableFuture<PutResult>> put, BooleanSupplier landed) {
     return followed(
-        key, transfer(Verb.WRITE, key, bytes, () -> put.get().thenApply(Storage::known)), landed);
+        key,
+        requests.transfer(Verb.WRITE, key, bytes, () -> put.get().thenApply(Storage::known)),
+        landed);
   }
 
   private static PutResult known(PutResult result) {
@@ -465,74 +429,5 @@ public final class Storage {
                   ? completedFuture(all)
                   : listFrom(prefix, page.getLast().key(), all);
             });
-  }
-
-  /** Queues one batch at a time, so that a long list keeps no short one waiting. */
-  private CompletableFuture<Void> deleteFrom(
-      List<String> keys, int from, List<CompletableFuture<Void>> batches) {
-    if (from == keys.size()) {
-      return Futures.done();
-    }
-    int to = Math.min(keys.size(), from + writes.batchSize());
-    Attempts<Void> batch = deleting(keys.subList(from, to));
-    return batch
-        .firstTurn()
-        .thenCompose(
-            _ -> {
-              batches.add(damage.unlessDamaged(keys.get(from), batch::start));
-              return deleteFrom(keys, to, batches);
-            });
-  }
-
-  /** A further try has only the keys that have failed. */
-  private Attempts<Void> deleting(List<String> keys) {
-    AtomicReference<List<String>> left = new AtomicReference<>(keys);
-    Supplier<CompletableFuture<Void>> request =
-        () ->
-            store
-                .delete(requireNonNull(left.get()))
-                .whenComplete(
-                    (_, error) -> {
-                      if (error != null
-                          && Futures.cause(error) instanceof StoreException e
-                          && !e.keysLeft().isEmpty()) {
-                        left.set(e.keysLeft());
-                      }
-                    });
-    return attempts(Verb.DELETE, keys.getFirst(), 8 * RECORD_BYTES, request)
-        .costing(() -> requireNonNull(left.get()).size());
-  }
-
-  private Priority priority(String key) {
-    return priority == null ? Priority.of(key) : priority;
-  }
-
-  private <T> Attempts<T> attempts(
-      Verb verb, String key, long bytes, Supplier<CompletableFuture<T>> request) {
-    return attempts(verb, key, bytes, smallHedges, request);
-  }
-
-  /** A request that is known to move this many bytes. */
-  private <T> Attempts<T> transfer(
-      Verb verb, String key, long bytes, Supplier<CompletableFuture<T>> request) {
-    long scaled = bytes * loop.scale();
-    return attempts(verb, key, scaled, scaled > LARGE_BYTES ? largeHedges : smallHedges, request);
-  }
-
-  private <T> Attempts<T> attempts(
-      Verb verb, String key, long bytes, Hedges hedges, Supplier<CompletableFuture<T>> request) {
-    boolean read = verb == Verb.READ || verb == Verb.LIST;
-    // Polls and loads read records too. In one queue with them, a commit's reads would take
-    // seconds.
-    Priority rank = read && priority(key) == Priority.COMMIT ? Priority.LOG : priority(key);
-    return new Attempts<>(
-        loop,
-        verb.name().toLowerCase(Locale.ROOT) + " " + key,
-        bytes,
-        hedges,
-        losses,
-        read ? reads : writes,
-        verb == Verb.DELETE && !rank.isBackground() ? Priority.UPKEEP : rank,
-        request);
   }
 }

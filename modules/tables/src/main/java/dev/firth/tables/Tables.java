@@ -121,12 +121,12 @@ public final class Tables {
 
   /** The tables that readers see. This reads every head. */
   public CompletableFuture<List<TableName>> list() {
-    return context.heads().listed(Keys.HEADS);
+    return context.heads().listing().listed(Keys.HEADS);
   }
 
   /** Every name that a table has or once had. The newest may be missing. */
   public CompletableFuture<List<TableName>> names() {
-    return context.heads().names(context.owners());
+    return context.heads().listing().names(context.owners());
   }
 
   /** Who commits for a table whose head has just been read. */

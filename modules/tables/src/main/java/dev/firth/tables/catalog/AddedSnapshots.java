@@ -99,6 +99,7 @@ final class AddedSnapshots {
     }
     return context
         .heads()
+        .listing()
         .names(Keys.HEADS, head -> head.deletesIn().map(Keys::table).anyMatch(lenders::contains))
         .thenAccept(
             owners -> {

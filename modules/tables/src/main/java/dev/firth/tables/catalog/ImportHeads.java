@@ -55,7 +55,7 @@ public final class ImportHeads implements ImportTables {
 
   @Override
   public CompletableFuture<Optional<Map<String, Mark>>> marks(TableName name) {
-    return context.heads().readForList(name).thenApply(head -> head.map(Head::imports));
+    return context.heads().listing().readForList(name).thenApply(head -> head.map(Head::imports));
   }
 
   @Override

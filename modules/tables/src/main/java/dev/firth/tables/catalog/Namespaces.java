@@ -192,7 +192,7 @@ final class Namespaces {
         .storage()
         .list(Keys.namespace(prefix))
         .thenCombine(
-            context.heads().names(Keys.headsBelow(prefix)),
+            context.heads().listing().names(Keys.headsBelow(prefix)),
             (records, tables) -> {
               Map<String, Long> sizes = new LinkedHashMap<>();
               records.forEach(record -> sizes.put(Keys.namespaceOf(record.key()), record.size()));
@@ -238,7 +238,7 @@ final class Namespaces {
   }
 
   private CompletableFuture<List<TableName>> tablesIn(String name) {
-    return context.heads().names(Keys.heads(name), head -> head.table() != null);
+    return context.heads().listing().names(Keys.heads(name), head -> head.table() != null);
   }
 
   private CompletableFuture<Boolean> exists(String name) {

@@ -62,7 +62,7 @@ final class TableCalls {
   CompletableFuture<ApiResponse> list(String namespace, ApiRequest request) {
     return namespaces
         .require(namespace)
-        .thenCompose(_ -> context.heads().listed(Keys.heads(namespace)))
+        .thenCompose(_ -> context.heads().listing().listed(Keys.heads(namespace)))
         .thenApply(
             names ->
                 names.stream()

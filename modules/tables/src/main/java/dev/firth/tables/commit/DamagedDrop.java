@@ -81,7 +81,8 @@ final class DamagedDrop {
         new Uploads(context.root(), head.counter() + 1, context.loop().random().nextLong(), false);
     Draft.Next next =
         new Draft(name, head, null, uploads, context.loop().wallMs()).dropUnread(table, purge);
-    return Futures.each(next.uploads().entrySet(), o -> storage.put(o.getKey(), o.getValue()))
+    return storage
+        .putAll(next.uploads())
         .thenCompose(_ -> storage.swap(Keys.head(name), stored.etag(), next.bytes()))
         .thenCompose(_ -> attempt());
   }

@@ -51,7 +51,8 @@ final class DraftUpload<D> {
     // Each put's own hedge, to the same key, gets its trip first.
     Loop.Timer overdue =
         loop.schedule(Hedges.slowAfterMs(bytes) + Timing.TRIP_MS, () -> maybeRedraft(bytes));
-    return Futures.each(objects.entrySet(), file -> storage.put(file.getKey(), file.getValue()))
+    return storage
+        .putAll(objects)
         .whenComplete((_, _) -> overdue.cancel())
         .thenRun(
             () -> {

@@ -133,7 +133,7 @@ public final class Streams implements StreamTables {
 
   @Override
   public CompletableFuture<Offsets> offsets(Offsets earlier) {
-    return heads.offsets(earlier);
+    return heads.listing().offsets(earlier);
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.firth.tables.commit;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.firth.runtime.Json;
 import dev.firth.tables.Definition;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.ImportTables.Imported;
@@ -16,15 +15,11 @@ import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Progress;
-import dev.firth.tables.head.Released;
 import dev.firth.tables.head.RewriteHold;
 import dev.firth.tables.head.Snap;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestBuilder;
-import dev.firth.tables.manifest.ManifestList;
-import dev.firth.tables.rules.Expiry;
-import dev.firth.tables.rules.ExpiryGuard;
 import dev.firth.tables.rules.Gap;
 import dev.firth.tables.rules.HistoryCut;
 import dev.firth.tables.rules.ImportRules;
@@ -51,22 +46,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A table while a batch of changes is applied to it, in memory and off the loop. */
 final class TableDraft {
-  /** A tail that has reached either limit goes into a new checkpoint with the next version. */
-  private static final int TAIL_SNAPSHOTS = 32;
-
-  private static final int TAIL_BYTES = 64 << 10;
-
   private final Uploads uploads;
   private final long nowMs;
-  private final List<Snap> tail;
-
-  /** Null for a table that this batch creates. */
-  private final Head.@Nullable History stored;
+  private final HistoryDraft history;
 
   private Definition definition;
   private long definitionCounter;
   private final long firstDefinitionCounter;
-  private Metadata checkpoint;
   private Progress progress;
   private boolean reserved;
   private boolean byName;
@@ -74,35 +60,22 @@ final class TableDraft {
   private Imported imported = Imported.NONE;
   private RewriteHold hold = RewriteHold.NONE;
   private final Map<String, ErasureMark> erasures = new TreeMap<>();
-  private boolean mustCheckpoint;
-
-  /** The metadata log then starts again, since its files have the erased versions' summaries. */
-  private boolean historyErased;
 
   /** No snapshot can follow in the same batch, as the table must be mended first. */
   private boolean revivedOldEntries;
-
-  /** Whether {@link #checkpoint} has its history, without which no metadata file is written. */
-  private final boolean whole;
 
   private final Map<String, List<Entries>> appended = new HashMap<>();
 
   /** Null after an outside commit, which is why those are never batched with other changes. */
   private @Nullable List<Manifest> manifests;
 
-  private final long storedCheckpointMs;
-
   TableDraft(Uploads uploads, long nowMs, Head.Table table, Contents contents) {
     this.uploads = uploads;
     this.nowMs = nowMs;
-    stored = table.history();
-    tail = new ArrayList<>(table.history().tail());
+    history = new HistoryDraft(uploads, nowMs, table.history(), contents);
     definition = contents.definition();
     definitionCounter = table.definition();
     firstDefinitionCounter = definitionCounter;
-    checkpoint = contents.checkpoint();
-    whole = contents.whole();
-    storedCheckpointMs = checkpoint.updatedMs();
     manifests = contents.manifests();
     progress = table.progress();
     reserved = table.reserved();
@@ -118,25 +91,14 @@ final class TableDraft {
     this.uploads = uploads;
     this.nowMs = nowMs;
     this.reserved = reserved;
-    stored = null;
-    tail = new ArrayList<>();
     definition = metadata.definition(name);
     definitionCounter = uploads.counter();
     firstDefinitionCounter = definitionCounter;
-    storedCheckpointMs = nowMs;
-    whole = true;
     soundFrom = 0L;
-    mustCheckpoint = true;
     manifests = metadata.current().isEmpty() ? List.of() : null;
     progress = Progress.start(StreamRules.buckets(definition.properties()), nowMs);
-    checkpoint =
-        metadata.withSnapshots(metadata.snapshots().stream().map(progress::stamp).toList());
-  }
-
-  /** Whether the next version will move this tail into a checkpoint, given the history. */
-  static boolean checkpointDue(List<Snap> tail, Definition table) {
-    return tail.size() >= Math.min(TAIL_SNAPSHOTS, Expiry.recent(table.properties()))
-        || tail.stream().mapToInt(snap -> snap.json().length()).sum() > TAIL_BYTES;
+    List<Snap> stamped = metadata.snapshots().stream().map(progress::stamp).toList();
+    history = new HistoryDraft(uploads, nowMs, metadata.withSnapshots(stamped));
   }
 
   UUID uuid() {
@@ -148,7 +110,7 @@ final class TableDraft {
   }
 
   @Nullable Metadata newCheckpoint() {
-    return mustCheckpoint ? checkpoint : null;
+    return history.newCheckpoint();
   }
 
   /** The entries of the new manifests that hold nothing older, by URI. */
@@ -173,8 +135,7 @@ final class TableDraft {
    * the checkpoint does, a swap that lost to it may have left an older file of the same number.
    */
   void writeLastMetadata() {
-    mustCheckpoint = true;
-    writeCheckpoint();
+    history.writeCheckpoint(definition, progress.buckets());
   }
 
   /** Tells whether that doubling was still under way. */
@@ -237,7 +198,7 @@ final class TableDraft {
     if (parts.stream().anyMatch(ImportTables.Part::ofEarlierRelease)) {
       mendAgain();
     }
-    return tail.getLast().sequence();
+    return history.lastSequence();
   }
 
   void rewrite(Change.Rewrite rewrite) {
@@ -287,7 +248,7 @@ final class TableDraft {
   }
 
   void eraseHistory(Change.EraseHistory erase) {
-    Metadata before = history().append(tail);
+    Metadata before = history.metadata();
     HistoryCut cut = new HistoryCut(before, erase.first());
     Splice root = erase.root();
     Optional<Metadata> after =
@@ -303,8 +264,8 @@ final class TableDraft {
         || !(erase.force() || cut.losses().isEmpty())) {
       throw new FirthException(ErrorCode.CONFLICT, "The history changed during the erasure");
     }
-    historyErased = true;
-    replaceMetadata(before, after.get());
+    history.eraseMetadataLog();
+    history.replace(before, after.get(), progress.buckets());
   }
 
   /** Tells whether the hold has changed. */
@@ -351,14 +312,14 @@ final class TableDraft {
       mendSide(side, !copies.removed().isEmpty());
     }
     if (mend.complete()) {
-      soundFrom = lastSequence();
+      soundFrom = history.lastSequence();
     }
     return true;
   }
 
   /** Branches that were level with the main one stay so, and can still be published by a move. */
   private void mendSide(Change.Mend.Side side, boolean mainMended) {
-    Metadata before = history().append(tail);
+    Metadata before = history.metadata();
     Optional<Snap> parent = Optional.ofNullable(new Ancestry(before).get(side.tip()));
     Snap tip =
         before
@@ -366,10 +327,11 @@ final class TableDraft {
             .filter(main -> mainMended && Objects.equals(main.parent(), side.tip()))
             .orElseGet(
                 () ->
-                    nextWriter()
+                    history
+                        .nextWriter(definition)
                         .write(parent, side.manifests(), Summary.of(side.copies()), Map.of())
                         .snap());
-    replaceMetadata(before, before.advanceSideBranches(tip));
+    history.replace(before, before.advanceSideBranches(tip), progress.buckets());
   }
 
   void commitOutside(Change.Outside outside, boolean importOpen) {
@@ -383,7 +345,7 @@ final class TableDraft {
       throw new FirthException(
           ErrorCode.CONFLICT, "An old version of " + name + " has just come back. Try again");
     }
-    Metadata before = history().append(tail);
+    Metadata before = history.metadata();
     Metadata after = commit.apply(name, uploads.root(), before, progress, nowMs);
     boolean rolledBack =
         !after.lineage().containsAll(before.current().stream().map(Snap::id).toList());
@@ -436,7 +398,7 @@ final class TableDraft {
     }
     hold = commit.changesRows() ? hold.ended() : hold;
     manifests = null;
-    replaceMetadata(before, after);
+    history.replace(before, after, progress.buckets());
   }
 
   /** Entries of an earlier release come into use. The new counter voids any look under way. */
@@ -448,25 +410,12 @@ final class TableDraft {
 
   /** Expires what is due, and tells whether anything was. */
   boolean expire() {
-    Metadata before = history().append(tail);
-    Metadata after = Expiry.apply(before, definition.properties(), nowMs);
-    boolean expired = after.hasLessThan(before);
-    if (expired || mustCheckpoint) {
-      replaceMetadata(before, after);
-    }
-    return expired;
+    return history.expire(definition, progress.buckets());
   }
 
   /** Tells whether the splice still applied. */
   boolean thin(Splice splice) {
-    Metadata before = history().append(tail);
-    Set<Long> kept = Expiry.kept(before, definition.properties(), nowMs).all();
-    // Versions that were cut off go first, as nothing tells them apart once there is a root.
-    Metadata reached = before.retain(new Ancestry(before).withAncestors(kept));
-    Optional<Metadata> after =
-        splice.apply(reached, kept, uploads.counter()).filter(_ -> splice.canFollow(before));
-    after.ifPresent(thinned -> replaceMetadata(before, thinned));
-    return after.isPresent();
+    return history.thin(splice, definition, progress.buckets());
   }
 
   /**
@@ -475,24 +424,6 @@ final class TableDraft {
    * @param publish whether to write a new version's metadata file now, not when it is first loaded
    */
   Head.Table finish(boolean publish, @Nullable Peer committer) {
-    mustCheckpoint |=
-        whole
-            && stored != null
-            && tail.size() > stored.tail().size()
-            && checkpointDue(stored.tail(), definition);
-    Head.History history;
-    if (mustCheckpoint) {
-      history = writeCheckpoint();
-    } else if (tail.size() == requireNonNull(stored).tail().size()) {
-      history = stored;
-    } else {
-      String key = uploads.name(uuid(), Keys.METADATA);
-      if (publish) {
-        uploads.add(key, history().publish(uploads.root() + stored.checkpoint(), tail).toJson());
-      }
-      String list = tail.getLast().manifestList();
-      history = new Head.History(stored.checkpoint(), List.copyOf(tail), list, key, publish);
-    }
     return new Head.Table(
         uuid(),
         reserved,
@@ -500,52 +431,11 @@ final class TableDraft {
         soundFrom,
         definitionCounter,
         progress,
-        history,
+        history.finish(definition, progress.buckets(), publish),
         imported,
         hold,
         new TreeMap<>(erasures),
         committer);
-  }
-
-  private Metadata history() {
-    if (!whole) {
-      throw new IllegalStateException("The history of " + definition.ref() + " was not read");
-    }
-    return checkpoint;
-  }
-
-  private Head.History writeCheckpoint() {
-    expire();
-    List<Metadata.Previous> previous = new ArrayList<>(checkpoint.previous());
-    if (stored != null) {
-      previous.add(new Metadata.Previous(storedCheckpointMs, uploads.root() + stored.checkpoint()));
-    }
-    int kept = historyErased ? 0 : Expiry.previousFiles(definition.properties());
-    int skipped = Math.max(0, previous.size() - kept);
-    checkpoint =
-        checkpoint.withLogs(
-            checkpoint.updatedMs(), checkpoint.log(), previous.stream().skip(skipped).toList());
-    String key = uploads.name(uuid(), Keys.METADATA);
-    uploads.add(key, checkpoint.toJson());
-    String list = checkpoint.current().map(Snap::manifestList).orElse(null);
-    return new Head.History(key, List.of(), list, key, true);
-  }
-
-  private void replaceMetadata(Metadata before, Metadata after) {
-    Released.between(before, after)
-        .ifPresent(note -> uploads.add(uploads.name(uuid(), Keys.RELEASED), Json.write(note)));
-    checkpoint =
-        ExpiryGuard.isMissing(before, after)
-            ? ExpiryGuard.add(after, uploads.snapshotId(), this::emptyList, progress.buckets())
-            : ExpiryGuard.redate(after, this::emptyList);
-    tail.clear();
-    mustCheckpoint = true;
-  }
-
-  private String emptyList(long id) {
-    String key = uploads.name(uuid(), Keys.MANIFEST_LIST);
-    uploads.add(key, ManifestList.write(uploads.root() + key, id, 0, List.of()));
-    return uploads.root() + key;
   }
 
   private void append(List<Entries> files, Merger.Merges merges) {
@@ -586,20 +476,10 @@ final class TableDraft {
   private void addSnapshot(Summary change, Map<String, String> properties) {
     Map<String, String> more = new TreeMap<>(properties);
     more.putAll(progress.summary());
-    Optional<Snap> parent = tail.isEmpty() ? checkpoint.current() : Optional.of(tail.getLast());
+    Optional<Snap> parent = history.current();
     SnapshotWriter.Written written =
-        nextWriter().write(parent, requireNonNull(manifests), change, more);
-    tail.add(written.snap());
+        history.nextWriter(definition).write(parent, requireNonNull(manifests), change, more);
+    history.add(written.snap());
     manifests = written.manifests();
-  }
-
-  private SnapshotWriter nextWriter() {
-    long lastMs = tail.isEmpty() ? checkpoint.updatedMs() : tail.getLast().timestampMs();
-    return new SnapshotWriter(
-        uploads, uuid(), definition.schemaId(), lastSequence() + 1, Math.max(nowMs, lastMs));
-  }
-
-  private long lastSequence() {
-    return tail.isEmpty() ? checkpoint.sequence() : tail.getLast().sequence();
   }
 }

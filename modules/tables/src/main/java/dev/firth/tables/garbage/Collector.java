@@ -76,6 +76,7 @@ public final class Collector {
     Futures.logFailure(
         context
             .heads()
+            .listing()
             .names(context.owners())
             .thenCompose(
                 names -> {

@@ -26,6 +26,7 @@ public final class HeadUpgrade {
   /** Any number of nodes may do this at once. */
   public CompletableFuture<Void> run() {
     return heads
+        .listing()
         .names(Keys.HEADS)
         .thenCompose(all -> Waves.each(all, Waves.RECORDS, this::upgrade));
   }

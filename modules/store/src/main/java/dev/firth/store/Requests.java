@@ -1,0 +1,130 @@
+package dev.firth.store;
+
+import dev.firth.runtime.Loop;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each of a {@link Storage}'s requests its priority, its budget and its hedges. */
+final class Requests {
+  private static final long LARGE_BYTES = 256 << 10;
+
+  enum Verb {
+    READ,
+    LIST,
+    WRITE,
+    DELETE
+  }
+
+  private final Loop loop;
+  private final Hedges smallHedges;
+  private final Hedges largeHedges;
+
+  /**
+   * Copies under new keys have their own budget, as futile copies to a slow key use up the other.
+   */
+  private final Hedges renamedHedges;
+
+  private final Losses losses;
+  private final RequestBudget reads;
+  private final RequestBudget writes;
+
+  /** Null if each request has that of its key. */
+  private final @Nullable Priority priority;
+
+  Requests(Loop loop, BooleanSupplier knownLossy) {
+    this.loop = loop;
+    this.smallHedges = new Hedges(64);
+    this.largeHedges = new Hedges(3);
+    this.losses = new Losses(loop, knownLossy);
+    this.renamedHedges = new Hedges(16, smallHedges);
+    this.reads = new RequestBudget(loop);
+    this.writes = new RequestBudget(loop);
+    this.priority = null;
+  }
+
+  /** The same budgets, for requests that all have one priority. */
+  Requests(Requests shared, Priority priority) {
+    this.loop = shared.loop;
+    this.smallHedges = shared.smallHedges;
+    this.largeHedges = shared.largeHedges;
+    this.renamedHedges = shared.renamedHedges;
+    this.losses = shared.losses;
+    this.reads = shared.reads;
+    this.writes = shared.writes;
+    this.priority = priority;
+  }
+
+  long throttled() {
+    return reads.totalThrottled() + writes.totalThrottled();
+  }
+
+  Hedges renamedHedges() {
+    return renamedHedges;
+  }
+
+  boolean lossy() {
+    long sinceMs = loop.nowMs() - Losses.MEMORY_MS;
+    return losses.many() || reads.heldUrgentSince(sinceMs) || writes.heldUrgentSince(sinceMs);
+  }
+
+  int keysPerDelete() {
+    return writes.batchSize();
+  }
+
+  <T> Attempts<T> attempts(
+      Verb verb, String key, long bytes, Supplier<CompletableFuture<T>> request) {
+    return attempts(verb, key, bytes, smallHedges, request);
+  }
+
+  /** A request that is known to move this many bytes. */
+  <T> Attempts<T> transfer(
+      Verb verb, String key, long bytes, Supplier<CompletableFuture<T>> request) {
+    long scaled = bytes * loop.scale();
+    return attempts(verb, key, scaled, scaled > LARGE_BYTES ? largeHedges : smallHedges, request);
+  }
+
+  /** A put whose hedges go to other keys. */
+  <T> Attempts<T> renamingPut(String key, long bytes, Supplier<CompletableFuture<T>> request) {
+    long scaled = bytes * loop.scale();
+    return attempts(
+        Verb.WRITE, key, scaled, scaled > LARGE_BYTES ? largeHedges : renamedHedges, request);
+  }
+
+  /** One try of a write that counts as {@code cost} requests. */
+  <T> CompletableFuture<T> writeOnce(String key, int cost, Supplier<CompletableFuture<T>> request) {
+    return writes
+        .take(priority(key), cost, false)
+        .thenCompose(
+            _ -> {
+              long sentMs = loop.nowMs();
+              return request
+                  .get()
+                  .whenCompleteAsync(
+                      (_, error) -> writes.answered(sentMs, false, cost, error), loop);
+            });
+  }
+
+  private <T> Attempts<T> attempts(
+      Verb verb, String key, long bytes, Hedges hedges, Supplier<CompletableFuture<T>> request) {
+    boolean read = verb == Verb.READ || verb == Verb.LIST;
+    // Polls and loads read records too. In one queue with them, a commit's reads would take
+    // seconds.
+    Priority rank = read && priority(key) == Priority.COMMIT ? Priority.LOG : priority(key);
+    return new Attempts<>(
+        loop,
+        verb.name().toLowerCase(Locale.ROOT) + " " + key,
+        bytes,
+        hedges,
+        losses,
+        read ? reads : writes,
+        verb == Verb.DELETE && !rank.isBackground() ? Priority.UPKEEP : rank,
+        request);
+  }
+
+  private Priority priority(String key) {
+    return priority == null ? Priority.of(key) : priority;
+  }
+}

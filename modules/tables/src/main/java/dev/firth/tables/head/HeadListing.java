@@ -1,0 +1,130 @@
+package dev.firth.tables.head;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.runtime.Futures;
+import dev.firth.store.DamagedException;
+import dev.firth.store.Storage;
+import dev.firth.tables.Membership;
+import dev.firth.tables.StreamTables;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Lists tables and their offsets. A damaged head fails no list of the others. */
+public final class HeadListing {
+  private final Storage storage;
+  private final Heads heads;
+  private final HeadChecks checks;
+  private final NameList nameList;
+
+  HeadListing(Storage storage, Heads heads, HeadChecks checks, NameList nameList) {
+    this.storage = storage;
+    this.heads = heads;
+    this.checks = checks;
+    this.nameList = nameList;
+  }
+
+  /** Every name that has had a head, for background work. The newest may be missing. */
+  public CompletableFuture<List<TableName>> names(Membership owners) {
+    return nameList.tend(owners);
+  }
+
+  /** The names that have a head under a prefix of {@link Keys}, whether or not a table is in it. */
+  public CompletableFuture<List<TableName>> names(String prefix) {
+    return storage
+        .list(prefix)
+        .thenApply(listed -> listed.stream().map(head -> Keys.tableOf(head.key())).toList());
+  }
+
+  /** The names under a prefix whose heads pass a test, or are damaged or missing and so might. */
+  public CompletableFuture<List<TableName>> names(String prefix, Predicate<Head> test) {
+    return select(prefix, this::readUnlessDamaged, test);
+  }
+
+  /** The tables under a prefix that readers see, and the names whose heads cannot be read. */
+  public CompletableFuture<List<TableName>> listed(String prefix) {
+    return select(prefix, this::readForList, head -> head.listed().isPresent());
+  }
+
+  /**
+   * Gives nothing if the head is damaged, or if the store refuses it and then answers another read.
+   * Without that proof, an outage would make a whole list wrong.
+   */
+  public CompletableFuture<Optional<Head>> readForList(TableName name) {
+    return readUnlessDamaged(name)
+        .exceptionallyCompose(_ -> requireStoreWorks().thenApply(_ -> Optional.empty()));
+  }
+
+  /** See {@link StreamTables#offsets}. */
+  public CompletableFuture<StreamTables.Offsets> offsets(StreamTables.Offsets earlier) {
+    StreamTables.Offsets all = new StreamTables.Offsets(new LinkedHashMap<>(), new ArrayList<>());
+    Function<TableName, CompletableFuture<Void>> note =
+        name ->
+            heads
+                .read(name)
+                .thenApply(stored -> offsets(name, stored.head()))
+                .exceptionallyCompose(
+                    error -> {
+                      Map<TableRef, List<Long>> last = new LinkedHashMap<>(earlier.byTable());
+                      last.keySet().removeIf(table -> !table.name().equals(name));
+                      last.putAll(offsets(name, heads.cached(name).head()));
+                      if (last.isEmpty() || !(Futures.cause(error) instanceof DamagedException)) {
+                        return CompletableFuture.failedFuture(error);
+                      }
+                      all.damaged().addAll(last.keySet());
+                      return completedFuture(last);
+                    })
+                .thenAccept(all.byTable()::putAll);
+    return names(Keys.HEADS)
+        .thenCompose(names -> Waves.each(names, Waves.RECORDS, note))
+        .thenApply(_ -> all);
+  }
+
+  private static Map<TableRef, List<Long>> offsets(TableName name, Head head) {
+    return head.visible()
+        .map(table -> Map.of(new TableRef(table.uuid(), name), table.progress().offsets()))
+        .orElse(Map.of());
+  }
+
+  private CompletableFuture<List<TableName>> select(
+      String prefix,
+      Function<TableName, CompletableFuture<Optional<Head>>> reader,
+      Predicate<Head> test) {
+    return names(prefix)
+        .thenCombine(nameList.refresh(), (listed, _) -> checks.withKnown(prefix, listed))
+        .thenCompose(
+            names ->
+                Waves.flatMap(
+                    names,
+                    Waves.RECORDS,
+                    name ->
+                        reader
+                            .apply(name)
+                            .thenApply(
+                                head -> head.stream().allMatch(test) ? List.of(name) : List.of())));
+  }
+
+  private CompletableFuture<Optional<Head>> readUnlessDamaged(TableName name) {
+    return heads
+        .read(name)
+        .thenApply(stored -> Optional.of(stored.head()))
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof DamagedException
+                    ? completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  private CompletableFuture<?> requireStoreWorks() {
+    storage.damage().requireStoreSound();
+    return nameList.refresh();
+  }
+}
