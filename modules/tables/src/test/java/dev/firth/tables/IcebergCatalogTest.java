@@ -19,7 +19,11 @@ final class IcebergCatalogTest extends CatalogTests<RESTCatalog> {
 
   @BeforeEach
   void start() throws IOException {
-    server = new CatalogServer(TestCluster.inRealTime(1), 0);
+    TestCluster cluster = TestCluster.inRealTime(1);
+    server = new CatalogServer(cluster, 0);
+    // A node whose simulated clock fell behind would date the client's later snapshots back.
+    server.beforeCommit =
+        () -> cluster.loop.advance(Math.max(0, System.currentTimeMillis() - cluster.loop.wallMs()));
     catalog =
         initCatalog(
             "firth",
