@@ -8,7 +8,7 @@ import threading
 from collections.abc import Iterator
 
 import pytest
-from confluent_kafka import KafkaError, Producer
+from confluent_kafka import KafkaError, KafkaException, Producer
 
 from dev_cluster import DevCluster, eventually
 
@@ -74,7 +74,10 @@ def frames(connection: socket.socket) -> Iterator[bytes]:
             yield length + stream.read(int.from_bytes(length))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A renumbered batch looks new")
+def rows_in_first_bucket(cluster: DevCluster, table: str) -> int:
+    return int(cluster.request("GET", f"/api/tables/{table}/offsets")[1]["buckets"][0]["offset"])
+
+
 def test_a_bad_record_does_not_double_one_whose_answer_is_lost(
     cluster: DevCluster, table: str
 ) -> None:
@@ -88,9 +91,18 @@ def test_a_bad_record_does_not_double_one_whose_answer_is_lost(
         relay.held[1][0].sendall(relay.held[1][1])
         eventually(lambda: producer.flush(0.1) <= 1 or None, "the refusal")
         relay.held[0][0].shutdown(socket.SHUT_RDWR)
-        assert producer.flush(60) == 0
+        with pytest.raises(KafkaException, match="FATAL.*OUT_OF_ORDER_SEQUENCE_NUMBER"):
+            eventually(lambda: producer.poll(0.1) < 0 or None, "the producer to stop")
         relay.shutdown()
 
-    end = cluster.request("GET", f"/api/tables/{table}/offsets")[1]["buckets"][0]["offset"]
-    if end != 1:
-        pytest.fail(f"The good record is in the table {end} times")
+    assert rows_in_first_bucket(cluster, table) == 1
+
+
+def test_a_producer_goes_on_after_a_bad_record(cluster: DevCluster, table: str) -> None:
+    cluster.firth("table", "create", table, "n int", "--kafka=json", "--buckets=2")
+    producer = Producer({"bootstrap.servers": cluster.nodes[0].kafka, "enable.idempotence": True})
+    for timestamp, value in enumerate(["{}", "no JSON"] * 3, 1):
+        producer.produce(table, value, partition=0, timestamp=timestamp)
+        assert producer.flush(60) == 0
+
+    assert rows_in_first_bucket(cluster, table) == 3

@@ -135,11 +135,13 @@ final class Batch {
     return null;
   }
 
-  /** The highest number here of the key's writer, or 0. */
+  /** The highest number here of the key's writer, up to the key's own, or 0. */
   long highestNumber(IdKey key) {
     long highest = 0;
     for (int at = 0; at < size * STRIDE; at += STRIDE) {
-      if (entries[at + HIGH] == key.high() && entries[at + LOW] == key.low()) {
+      if (entries[at + HIGH] == key.high()
+          && entries[at + LOW] == key.low()
+          && entries[at + NUMBER] <= key.number()) {
         highest = Math.max(highest, entries[at + NUMBER]);
       }
     }

@@ -40,13 +40,17 @@ final class BlockCursor extends Cursor {
         && key.number() <= cursor.last;
   }
 
-  /** The highest number in the block of the key's writer, or 0. */
+  /** The highest number in the block of the key's writer, up to the key's own, or 0. */
   static long highestNumber(byte[] block, IdKey key) {
-    BlockCursor cursor = near(block, new IdKey(key.high(), key.low(), Long.MAX_VALUE));
-    do {
-      cursor.next();
-    } while (cursor.in.position() < cursor.entryEnd);
-    return cursor.high == key.high() && cursor.low == key.low() ? cursor.last : 0;
+    BlockCursor cursor = near(block, key);
+    long highest = 0;
+    while (cursor.next()
+        && cursor.high == key.high()
+        && cursor.low == key.low()
+        && cursor.first <= key.number()) {
+      highest = Math.min(cursor.last, key.number());
+    }
+    return highest;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.firth.ids;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Every write ID that one bucket has accepted. Used on the loop. */
@@ -20,6 +21,9 @@ public interface BucketIds {
    * added after the call does not count.
    */
   CompletableFuture<Long> highestNumber(String id);
+
+  /** The digests under the {@code count} highest numbers of this ID's writer, highest first. */
+  CompletableFuture<List<Digest>> lastDigests(String id, int count);
 
   /**
    * Keeps what is known of an ID until the action that this returns is run. A write that waits

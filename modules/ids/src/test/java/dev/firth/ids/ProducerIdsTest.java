@@ -7,6 +7,7 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Home;
 import dev.firth.wire.ProducerIds;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,32 @@ class ProducerIdsTest {
       }
       List<IdSnapshot> snapshots = rig.checkpoint();
       if (round % 7 == 6) {
+        rig.takeOver(snapshots);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_000, 1 << 22})
+  void theLastDigestsAreFoundThroughMergesAndTakeovers(long budget) {
+    Rig rig = new Rig(1, 1, budget);
+    Random random = new Random(1);
+    Map<String, List<Long>> numbers = new HashMap<>();
+    for (int round = 0; round < 30; round++) {
+      for (int i = 0; i < 300; i++) {
+        String writer = "w" + random.nextInt(random.nextBoolean() ? 3 : 100);
+        List<Long> its = numbers.computeIfAbsent(writer, _ -> new ArrayList<>());
+        its.addFirst((its.isEmpty() ? 0 : its.getFirst()) + random.nextInt(1, 4));
+        rig.write(0, writer + ":" + its.getFirst(), its.getFirst());
+      }
+      numbers.forEach(
+          (writer, its) ->
+              assertThat(rig.loop.await(rig.buckets.getFirst().lastDigests(writer + ":1", 5)))
+                  .map(Digest::value)
+                  .isEqualTo(its.stream().limit(5).toList()));
+      List<IdSnapshot> snapshots = rig.checkpoint();
+      if (round % 7 == 6) {
+        rig.loop.advance(3_600_000);
         rig.takeOver(snapshots);
       }
     }

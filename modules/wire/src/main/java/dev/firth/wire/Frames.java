@@ -91,7 +91,7 @@ public final class Frames {
   /** The type and the tag, which every frame has. */
   public static final int MIN_BYTES = 1 + Integer.BYTES;
 
-  /** The most that precedes a share's rows, with the length. */
+  /** The most that precedes a share's rows, with the length and without its record hashes. */
   public static final int HEAD_BYTES = 8192;
 
   /** The most that the owners of an ack's parts take. Any more are left unnamed. */
@@ -171,6 +171,13 @@ public final class Frames {
     end(out, begin(out, PING, tag), 0);
   }
 
+  /** A cleared buffer for a request's head: the given one, unless record hashes need more room. */
+  public static ByteBuffer roomForHead(Request request, ByteBuffer scratch) {
+    return request instanceof Share share && share.recordHashes().hasRemaining()
+        ? ByteBuffer.allocate(HEAD_BYTES + share.recordHashes().remaining())
+        : scratch.clear();
+  }
+
   /** Writes all of a request's frame but its rows, which the caller sends next. */
   public static void putHead(ByteBuffer out, int tag, Request request) {
     if (request instanceof Ask ask) {
@@ -216,6 +223,8 @@ public final class Frames {
     }
     if (ProducerIds.isSequenced(share.id())) {
       out.putLong(share.digest());
+      Counts.put(out, share.recordHashes().remaining() / Long.BYTES);
+      out.put(share.recordHashes().duplicate());
     }
     end(out, start, share.rows().remaining());
   }
@@ -246,6 +255,7 @@ public final class Frames {
     }
     long digest =
         ProducerIds.isSequenced(id) && frame.remaining() >= Long.BYTES ? frame.getLong() : 0;
+    ByteBuffer recordHashes = ProducerIds.isSequenced(id) ? getHashes(frame) : Share.NO_HASHES;
     if (id.isEmpty() || rowCount == 0) {
       throw invalid("A share needs a write ID and at least one row");
     }
@@ -268,7 +278,18 @@ public final class Frames {
         kind == GRANTED_SHARE || kind == GRANTED_SPREAD_SHARE,
         basis,
         isSpread(kind),
-        digest);
+        digest,
+        recordHashes);
+  }
+
+  private static ByteBuffer getHashes(ByteBuffer frame) {
+    int count = Counts.getInt(frame);
+    if (count > frame.remaining() / Long.BYTES) {
+      throw invalid("The frame is cut short");
+    }
+    byte[] hashes = new byte[count * Long.BYTES];
+    frame.get(hashes);
+    return ByteBuffer.wrap(hashes);
   }
 
   /** Refuses a share that an older client has split from its write, or may have. */

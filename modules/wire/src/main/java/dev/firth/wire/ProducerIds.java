@@ -10,6 +10,11 @@ package dev.firth.wire;
  * the sequence number that must come next.
  */
 public final class ProducerIds {
+  /**
+   * Kafka's protocol lets an idempotent producer have so many unanswered batches in a partition.
+   */
+  public static final int MOST_UNANSWERED = 5;
+
   private static final String ANY = " /kafka";
   private static final String SEQUENCED = ANY + "/";
   private static final int SEQUENCE_BITS = 48;
@@ -17,6 +22,9 @@ public final class ProducerIds {
 
   /** Kafka's sequence numbers start again at 0 after so many. */
   private static final long WRAP = 1L << 31;
+
+  /** The bits of a batch's digest that come from its last record alone. */
+  private static final long LAST_RECORD_BITS = (1L << 56) - 1;
 
   private ProducerIds() {}
 
@@ -63,6 +71,23 @@ public final class ProducerIds {
   /** How many records the producer has sent to the partition in its epoch. */
   public static long sequence(long number) {
     return number & SEQUENCE_MASK;
+  }
+
+  /** A batch's digest, from the hashes of all its records and of its last one. It is never 0. */
+  public static long digest(long batchHash, long lastRecordHash) {
+    long digest = (batchHash & ~LAST_RECORD_BITS) | (lastRecordHash & LAST_RECORD_BITS);
+    return digest == 0 ? ~LAST_RECORD_BITS : digest;
+  }
+
+  /**
+   * Whether a logged batch ends with a record. For any other record, this is true with a chance of
+   * {@code nextOffset} in 2^56.
+   *
+   * @param storedDigest the batch's digest plus its offset
+   * @param nextOffset where its bucket ends
+   */
+  public static boolean endsWith(long storedDigest, long recordHash, long nextOffset) {
+    return ((storedDigest - recordHash) & LAST_RECORD_BITS) < nextOffset;
   }
 
   /** Adds the multiple of 2^31 that brings a batch's number nearest to its writer's highest. */

@@ -15,6 +15,8 @@ import java.nio.ByteBuffer;
  *     coordinates it, and the stream in which it has its place.
  * @param digest the hash of a {@linkplain ProducerIds#isSequenced producer's} records as they were
  *     sent, which tells a retry whatever the schema. It is 0 for any other write.
+ * @param recordHashes the hash of each record, as longs on the heap, if a producer may have sent
+ *     these records before under other sequence numbers. Otherwise it is empty.
  */
 public record Share(
     TableRef table,
@@ -27,8 +29,11 @@ public record Share(
     boolean granted,
     Basis basis,
     boolean spread,
-    long digest)
+    long digest,
+    ByteBuffer recordHashes)
     implements Request {
+
+  public static final ByteBuffer NO_HASHES = ByteBuffer.allocate(0);
 
   /** A write whose retries are told by its rows. */
   public Share(
@@ -42,7 +47,7 @@ public record Share(
       boolean granted,
       Basis basis,
       boolean spread) {
-    this(table, bucket, id, place, schemaId, rowCount, rows, granted, basis, spread, 0);
+    this(table, bucket, id, place, schemaId, rowCount, rows, granted, basis, spread, 0, NO_HASHES);
   }
 
   /** A write of one bucket that names no revision of its table. */
@@ -59,13 +64,35 @@ public record Share(
 
   public Share on(Basis other) {
     return new Share(
-        table, bucket, id, place, schemaId, rowCount, rows, granted, other, spread, digest);
+        table,
+        bucket,
+        id,
+        place,
+        schemaId,
+        rowCount,
+        rows,
+        granted,
+        other,
+        spread,
+        digest,
+        recordHashes);
   }
 
   /** The same rows, in other bytes. */
   public Share with(ByteBuffer other) {
     return new Share(
-        table, bucket, id, place, schemaId, rowCount, other, granted, basis, spread, digest);
+        table,
+        bucket,
+        id,
+        place,
+        schemaId,
+        rowCount,
+        other,
+        granted,
+        basis,
+        spread,
+        digest,
+        recordHashes);
   }
 
   /** Those of the write's rows that fall in one bucket. */
@@ -76,7 +103,18 @@ public record Share(
 
   public Share asGranted() {
     return new Share(
-        table, bucket, id, place, schemaId, rowCount, rows, true, basis, spread, digest);
+        table,
+        bucket,
+        id,
+        place,
+        schemaId,
+        rowCount,
+        rows,
+        true,
+        basis,
+        spread,
+        digest,
+        recordHashes);
   }
 
   public Share asSpread() {
@@ -85,13 +123,40 @@ public record Share(
 
   public Share at(Place other) {
     return new Share(
-        table, bucket, id, other, schemaId, rowCount, rows, granted, basis, spread, digest);
+        table,
+        bucket,
+        id,
+        other,
+        schemaId,
+        rowCount,
+        rows,
+        granted,
+        basis,
+        spread,
+        digest,
+        recordHashes);
   }
 
   /** The same rows as a producer's batch with this ID and digest. */
   public Share named(String itsId, long itsDigest) {
     return new Share(
-        table, bucket, itsId, place, schemaId, rowCount, rows, granted, basis, spread, itsDigest);
+        table,
+        bucket,
+        itsId,
+        place,
+        schemaId,
+        rowCount,
+        rows,
+        granted,
+        basis,
+        spread,
+        itsDigest,
+        recordHashes);
+  }
+
+  public Share withRecordHashes(ByteBuffer hashes) {
+    return new Share(
+        table, bucket, id, place, schemaId, rowCount, rows, granted, basis, spread, digest, hashes);
   }
 
   /** This share with rows that outlive the network buffer it was read from. */

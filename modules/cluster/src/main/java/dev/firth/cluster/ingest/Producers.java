@@ -1,20 +1,25 @@
 package dev.firth.cluster.ingest;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Counters;
+import dev.firth.ids.Digest;
 import dev.firth.ids.Sighting;
 import dev.firth.runtime.Futures;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.ProducerIds;
 import dev.firth.wire.Share;
+import java.nio.LongBuffer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +32,11 @@ final class Producers {
 
   private static final long IDLE_MS = 60_000;
 
-  private record Cached(CompletableFuture<Long> highest, long sinceMs) {}
+  /** The digests are those of the producer's last batches, and null until they are needed. */
+  private record Cached(
+      CompletableFuture<Long> highest,
+      @Nullable CompletableFuture<List<Digest>> digests,
+      long sinceMs) {}
 
   private final OwnedBucket bucket;
   private final OwnedTable table;
@@ -52,6 +61,20 @@ final class Producers {
     Share batch = sent.named(writer + ":" + number, sent.digest());
     if (bucket.beforeLookUp(batch.id()) instanceof CompletableFuture<Void> wait) {
       return wait;
+    }
+    if (batch.recordHashes().hasRemaining()
+        && highest != 0
+        && ProducerIds.epoch(number) > ProducerIds.epoch(highest)) {
+      if (bucket.beforeLookUp(writer + ":" + highest) instanceof CompletableFuture<Void> wait) {
+        return wait;
+      }
+      CompletableFuture<List<Digest>> last = lastDigestsOf(writer, batch.id());
+      if (last.state() != CompletableFuture.State.SUCCESS) {
+        return last.thenAccept(_ -> {});
+      } else if (last.resultNow().stream().anyMatch(logged -> overlaps(batch, logged))) {
+        table.log().answer(renumbered(), callback);
+        return null;
+      }
     }
     Sighting seen = number > highest ? Sighting.NEVER : bucket.ids().recall(batch.id());
     if (seen instanceof Sighting.Pending pending) {
@@ -98,8 +121,39 @@ final class Producers {
     return highest;
   }
 
+  private CompletableFuture<List<Digest>> lastDigestsOf(String writer, String id) {
+    Cached known = requireNonNull(cache.get(writer));
+    CompletableFuture<List<Digest>> digests = known.digests();
+    if (digests == null || digests.isCompletedExceptionally()) {
+      digests = bucket.ids().lastDigests(id, ProducerIds.MOST_UNANSWERED);
+      cache.putLast(writer, new Cached(known.highest(), digests, table.context().loop().nowMs()));
+    }
+    return digests;
+  }
+
+  /**
+   * When any record fails, librdkafka begins a new epoch with all its unanswered records, though
+   * they may be logged. It drops those that have expired, but splits no batch otherwise. So if the
+   * epoch's first batch has any logged record, it has the last record of a logged batch.
+   */
+  private boolean overlaps(Share first, Digest logged) {
+    LongBuffer hashes = first.recordHashes().asLongBuffer();
+    return IntStream.range(0, hashes.limit())
+        .anyMatch(i -> ProducerIds.endsWith(logged.value(), hashes.get(i), bucket.nextOffset()));
+  }
+
+  /** Stops the producer. The records may be new and only equal, so they must not be skipped. */
+  private Answer renumbered() {
+    return new Answer.Refusal(
+        ErrorCode.OUT_OF_SEQUENCE,
+        ("%s already has a record that this producer has sent again under a new epoch, after"
+                + " another was refused or timed out. Start a new producer. To avoid this, set"
+                + " message.timeout.ms=0, and firth.bad-rows=rescue on the table")
+            .formatted(bucket));
+  }
+
   private void remember(String writer, CompletableFuture<Long> highest) {
-    cache.putLast(writer, new Cached(highest, table.context().loop().nowMs()));
+    cache.putLast(writer, new Cached(highest, null, table.context().loop().nowMs()));
   }
 
   private Answer answerRepeat(Share batch, Sighting seen) {

@@ -18,8 +18,9 @@ final class Letter {
   /** One frame, with its length. A share's rows stay where they are. */
   record Frame(ByteBuffer head, ByteBuffer rows) {
     static Frame of(int tag, Request request, ByteBuffer scratch) {
-      Frames.putHead(scratch.clear(), tag, request);
-      return new Frame(written(scratch), request.rows());
+      ByteBuffer head = Frames.roomForHead(request, scratch);
+      Frames.putHead(head, tag, request);
+      return new Frame(written(head), request.rows());
     }
 
     static Frame of(int tag, Answer answer, ByteBuffer scratch) {

@@ -43,9 +43,9 @@ final class BatchConverter {
   private static final String SPARE_DIGITS = "0".repeat(19);
 
   /** A batch as its owner is to get it. */
-  record Converted(Write write, long digest) {
+  record Converted(Write write, long digest, ByteBuffer recordHashes) {
     Share share(Place place) {
-      return write.share(place).named(write.id(), digest);
+      return write.share(place).named(write.id(), digest).withRecordHashes(recordHashes);
     }
   }
 
@@ -130,7 +130,7 @@ final class BatchConverter {
     Sent sent = new Sent(WriteId.of(id), call.caller(), records.bytes(), _ -> records.asRows());
     return intake
         .convert(records.bytes(), () -> sent.convert(target, mayAdd).in(partition), io)
-        .thenApply(write -> new Converted(write, batch.isIdempotent() ? records.digest() : 0))
+        .thenApply(write -> converted(write, records))
         .exceptionallyCompose(
             error -> {
               Throwable cause = Futures.cause(error);
@@ -141,6 +141,25 @@ final class BatchConverter {
               }
               return CompletableFuture.failedFuture(cause);
             });
+  }
+
+  private Converted converted(Write write, Records records) {
+    if (!batch.isIdempotent()) {
+      return new Converted(write, 0, Share.NO_HASHES);
+    }
+    ByteBuffer hashes = mayBeRenumbered() ? records.hashes() : Share.NO_HASHES;
+    if (hashes.hasRemaining() && write.bytes() + hashes.remaining() > Limits.WRITE_BYTES) {
+      throw new FirthException(
+          ErrorCode.TOO_LARGE, "A batch may hold at most " + Limits.WRITE_BYTES + " bytes");
+    }
+    return new Converted(write, records.digest(), hashes);
+  }
+
+  /** Java's producer settles a partition's unanswered batches before it begins an epoch there. */
+  private boolean mayBeRenumbered() {
+    return batch.epoch() > 0
+        && batch.baseSequence() == 0
+        && !call.session().clientSoftware().equals("apache-kafka-java");
   }
 
   private CompletableFuture<Converted> addColumns(Records records, Target target, Sent sent) {
@@ -171,9 +190,7 @@ final class BatchConverter {
     }
     ByteBuffer row = Conversion.emptyRows(target.schema(), 1);
     Converted repeat =
-        new Converted(
-            new Write(target, id, partition, 1, row, Basis.Claim.REPEAT, List.of()),
-            records.digest());
+        converted(new Write(target, id, partition, 1, row, Basis.Claim.REPEAT, List.of()), records);
     return intake
         .submit(repeat.share(Place.ALONE), io)
         .thenCompose(

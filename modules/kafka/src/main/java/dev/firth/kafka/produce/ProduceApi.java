@@ -20,9 +20,11 @@ import dev.firth.wire.Timeouts;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -56,7 +58,7 @@ public final class ProduceApi {
   /** What a connection keeps. */
   private static final class OfConnection {
     final Map<Partition, PartitionWriter> writers = new HashMap<>();
-    boolean warned;
+    final Set<ErrorCode> warned = EnumSet.noneOf(ErrorCode.class);
   }
 
   private final Intake intake;
@@ -193,9 +195,7 @@ public final class ProduceApi {
 
   /** Older clients are sent only a code, so their users must find the reason here. */
   private static void warnOnce(Session session, FirthException refusal) {
-    OfConnection state = stateOf(session);
-    if (!state.warned) {
-      state.warned = true;
+    if (stateOf(session).warned.add(refusal.code())) {
       LOG.warn(
           "A Kafka producer at {} is refused: {}",
           session.clientHost(),

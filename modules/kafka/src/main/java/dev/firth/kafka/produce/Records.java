@@ -8,6 +8,7 @@ import dev.firth.rows.KafkaRows.Message;
 import dev.firth.rows.KafkaRows.Span;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.ProducerIds;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,6 +24,8 @@ final class Records implements Iterable<Message> {
 
   /** A row has its timestamp in full, where a record has only a difference. */
   private static final int ROW_GROWTH_BYTES = 6;
+
+  private static final int SMALLEST_RECORD_BYTES = 7;
 
   private final int count;
   private final long baseTimestampMs;
@@ -44,8 +47,49 @@ final class Records implements Iterable<Message> {
 
   /** The same for every try of the batch, however it is compressed. It is never 0. */
   long digest() {
-    long digest = Digest.of(body) + baseTimestampMs * 0x9E3779B97F4A7C15L;
-    return digest == 0 ? 1 : digest;
+    ByteBuffer in = body.duplicate();
+    try {
+      for (int index = 0; index < count - 1; index++) {
+        require(span(in) != null);
+      }
+      return ProducerIds.digest(Digest.of(body), hashNext(in));
+    } catch (BufferUnderflowException | IllegalArgumentException _) {
+      throw malformed();
+    }
+  }
+
+  /**
+   * See {@link dev.firth.wire.Share#recordHashes}. They take about as much as the records at most.
+   */
+  ByteBuffer hashes() {
+    ByteBuffer in = body.duplicate();
+    try {
+      require(count <= bytes() / SMALLEST_RECORD_BYTES);
+      ByteBuffer hashes = ByteBuffer.allocate(count * Long.BYTES);
+      while (hashes.hasRemaining()) {
+        hashes.putLong(hashNext(in));
+      }
+      return hashes.flip();
+    } catch (BufferUnderflowException | IllegalArgumentException _) {
+      throw malformed();
+    }
+  }
+
+  /** Hashes a record's timestamp, key, value and headers, which are the same in any batch. */
+  private long hashNext(ByteBuffer in) {
+    int length = ByteUtils.readVarint(in);
+    int end = in.position() + length;
+    var _ = in.get();
+    long timestampMs = baseTimestampMs + ByteUtils.readVarlong(in);
+    var _ = ByteUtils.readVarint(in);
+    require(in.position() < end);
+    long hash = Digest.of(in.duplicate().limit(end));
+    in.position(end);
+    return Digest.of(ByteBuffer.allocate(2 * Long.BYTES).putLong(hash).putLong(timestampMs).flip());
+  }
+
+  private static FirthException malformed() {
+    return new FirthException(ErrorCode.INVALID, "A record is malformed");
   }
 
   Conversion.Source asRows() {

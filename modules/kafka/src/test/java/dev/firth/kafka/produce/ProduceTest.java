@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
@@ -73,9 +74,37 @@ class ProduceTest {
         assertThat(errorOf(node, topic, gap)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
       }
     }
-    assertThat(offsetOf(0, topic, batch(1, 0, "{}"))).isEqualTo(3);
+    assertThat(offsetOf(0, topic, batch(1, 0, "{ }"))).isEqualTo(3);
     assertThat(errorOf(1, topic, batch(0, 3, "{}"))).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
     assertThat(offsetOf(1, topic, batch(1, 1, "{}"))).isEqualTo(4);
+  }
+
+  @Test
+  void anEpochThatBeginsWithLoggedRecordsIsRefused() throws Exception {
+    String topic = "test.renumbered";
+    cluster.createTable(topic, "n int", BY_PRODUCER);
+    for (int n = 0; n < 50; n += 10) {
+      assertThat(offsetOf(0, topic, batch(0, n, numbered(n, n + 10)))).isEqualTo(n);
+    }
+
+    for (int node : List.of(0, 1)) {
+      for (String[] again :
+          List.of(
+              numbered(0, 10),
+              numbered(40, 50),
+              numbered(29, 30),
+              numbered(45, 10_000),
+              new String[] {"{\"n\":49}", "no JSON"})) {
+        assertThat(errorOf(node, topic, batch(1 + node, 0, again)))
+            .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+      }
+    }
+    assertThat(offsetOf(0, topic, batch(3, 0, numbered(50, 10_000)))).isEqualTo(50);
+    assertThat(offsetOf(1, topic, batch(3, 0, numbered(50, 10_000)))).isEqualTo(50);
+  }
+
+  private static String[] numbered(int from, int to) {
+    return IntStream.range(from, to).mapToObj("{\"n\":%d}"::formatted).toArray(String[]::new);
   }
 
   /** A producer would answer the refusal by sending its first batch again under a new number. */

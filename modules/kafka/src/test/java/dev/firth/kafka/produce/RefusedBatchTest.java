@@ -42,8 +42,9 @@ class RefusedBatchTest {
     }
   }
 
+  /** Records with one value are equal, and must not be taken for repeats. */
   private static ProducerRecord<String, String> record(String value) {
-    return new ProducerRecord<>(TOPIC, 0, "key", value);
+    return new ProducerRecord<>(TOPIC, 0, 1_000L, "key", value);
   }
 
   private static boolean hasRetried(KafkaProducer<?, ?> producer) {

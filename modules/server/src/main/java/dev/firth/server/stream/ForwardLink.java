@@ -131,8 +131,9 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
     }
     ByteBuf out = channel.alloc().directBuffer(Math.toIntExact(batchBytes));
     for (Sent sent : batch) {
-      Frames.putHead(scratch.clear(), sent.tag(), sent.request());
-      out.writeBytes(scratch.flip()).writeBytes(sent.request().rows().duplicate());
+      ByteBuffer head = Frames.roomForHead(sent.request(), scratch);
+      Frames.putHead(head, sent.tag(), sent.request());
+      out.writeBytes(head.flip()).writeBytes(sent.request().rows().duplicate());
     }
     batch.clear();
     batchBytes = 0;
