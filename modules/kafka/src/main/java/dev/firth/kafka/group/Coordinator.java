@@ -32,6 +32,9 @@ final class Coordinator {
   /** How long an empty group stays in memory, so that Flink's commits need no takeover each. */
   private static final long IDLE_MS = 300_000;
 
+  /** How far the time of day may be ahead of that of the node which last wrote the record. */
+  private static final long CLOCK_ERROR_MS = 60_000;
+
   private final Loop loop;
   private final ClusterView cluster;
   private final String incarnation;
@@ -65,8 +68,16 @@ final class Coordinator {
     this.cluster = cluster;
     this.nodeBytes = nodeBytes;
     incarnation = cluster.self();
-    group = new Group(id, loaded.record().state(), () -> clockMs, loop::nonce, this::takeRoom);
-    stored = new StoredGroup(loop, storage, loaded, incarnation, group::save);
+    long leastAgeMs = Math.max(0, cluster.wallMs() - loaded.record().writtenMs() - CLOCK_ERROR_MS);
+    group =
+        new Group(
+            id,
+            loaded.record().state(),
+            () -> clockMs,
+            loop::nonce,
+            this::takeRoom,
+            new CommitOrder(loop.nowMs() - leastAgeMs));
+    stored = new StoredGroup(loop, storage, loaded, incarnation, cluster::wallMs, group::save);
     whenOver(
         () ->
             List.copyOf(unanswered.values())
@@ -80,8 +91,8 @@ final class Coordinator {
     return group;
   }
 
-  long wallMs() {
-    return cluster.wallMs();
+  long nowMs() {
+    return loop.nowMs();
   }
 
   long bytes() {

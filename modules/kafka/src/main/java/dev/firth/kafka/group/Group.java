@@ -3,10 +3,8 @@ package dev.firth.kafka.group;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -20,16 +18,16 @@ final class Group {
   private final ClassicMembership classic;
   private final ConsumerMembership consumer;
   private final Offsets offsets;
-
-  /** The newest connection over which each member has committed. */
-  private final Map<String, Sender.Link> links = new HashMap<>();
+  private final CommitOrder commits;
 
   Group(
       String id,
       GroupRecord.State saved,
       LongSupplier clockMs,
       Supplier<String> nonces,
-      Room room) {
+      Room room,
+      CommitOrder commits) {
+    this.commits = commits;
     this.id = id;
     classic =
         new ClassicMembership(
@@ -48,7 +46,7 @@ final class Group {
 
   /** A group that is only looked at. */
   static Group viewOf(String id, GroupRecord.State saved) {
-    return new Group(id, saved, () -> 0, () -> "", (_, _) -> {});
+    return new Group(id, saved, () -> 0, () -> "", (_, _) -> {}, new CommitOrder(0));
   }
 
   String id() {
@@ -61,6 +59,10 @@ final class Group {
 
   Offsets offsets() {
     return offsets;
+  }
+
+  CommitOrder commits() {
+    return commits;
   }
 
   /** A group exists while it has members or offsets. Its record stays for good. */
@@ -133,7 +135,7 @@ final class Group {
   }
 
   /** Throws unless offsets may be committed so. A client that is no member gives generation -1. */
-  void requireMayCommit(Sender sender, OffsetCommitRequestData request, long wallMs) {
+  void requireMayCommit(Sender sender, OffsetCommitRequestData request) {
     requireAccess(sender, request.memberId());
     if (request.generationIdOrMemberEpoch() < 0 && members().isEmpty()) {
       return;
@@ -141,13 +143,6 @@ final class Group {
     members()
         .requireMayCommit(
             request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
-    // Commits have no sequence numbers. One that the network has held up on a connection that the
-    // member has since given up would undo later ones.
-    if (links.get(request.memberId()) instanceof Sender.Link newest
-        && sender.link().isOlderThan(newest, wallMs)) {
-      throw new StaleConnectionException();
-    }
-    links.put(request.memberId(), sender.link());
   }
 
   /**
@@ -168,6 +163,10 @@ final class Group {
     if (members().state() != GroupState.RECONCILING) {
       offsets.forgetUnread(members()::tables);
     }
-    links.keySet().removeIf(member -> members().tablesOf(member).isEmpty());
+    commits.forget(
+        client ->
+            client.memberId().isEmpty()
+                ? !offsets.tables().contains(client.table())
+                : members().tablesOf(client.memberId()).isEmpty());
   }
 }

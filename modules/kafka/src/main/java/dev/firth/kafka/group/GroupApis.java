@@ -35,18 +35,18 @@ import org.apache.kafka.common.protocol.ApiMessage;
 public final class GroupApis {
   private final Loop loop;
   private final Brokers brokers;
-  private final ClusterView cluster;
   private final Groups groups;
   private final GroupList list;
   private final Forwarding forwarding;
   private final String process;
+  private long requests;
 
   public GroupApis(NodeServices services, Brokers brokers) {
     this.loop = services.loop();
     this.brokers = brokers;
     // Consumers can ask at will, so a store that throttles serves writes and commits first.
     Storage storage = services.node().storage().at(Priority.READER);
-    cluster = new NodeView(services.node());
+    ClusterView cluster = new NodeView(services.node());
     groups = new Groups(loop, storage, cluster);
     list = new GroupList(loop, storage, this::lists);
     forwarding = new Forwarding(loop, services.peers(), cluster, groups);
@@ -118,7 +118,7 @@ public final class GroupApis {
                 Futures.cause(failure) instanceof Coordinators.Elsewhere other
                         && Broker.at(requireNonNull(other.coordinator.kafka()))
                             .equals(brokers.self())
-                    ? forwarding.send(other.coordinator, sender, call.caller(), part)
+                    ? forwarding.send(other.coordinator, sender, call, part)
                     : failedFuture(failure))
         .exceptionally(
             failure -> {
@@ -136,7 +136,9 @@ public final class GroupApis {
         call.session().clientHost(),
         call.caller(),
         new Sender.Link(
-            process, call.session().number(), cluster.wallMs() - call.session().ageMs()));
+            process + "/" + call.session().number(),
+            ++requests,
+            loop.nowMs() - call.session().ageMs()));
   }
 
   private boolean lists(String group) {

@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param counter rises with every swap
  * @param coordinator the incarnation that wrote it
+ * @param writtenMs the cluster's time of day then
  */
-record GroupRecord(int format, long counter, String nonce, String coordinator, State state) {
+record GroupRecord(
+    int format, long counter, String nonce, String coordinator, long writtenMs, State state) {
   static final int FORMAT = 1;
   static final String PREFIX = "groups/";
 
@@ -23,7 +25,7 @@ record GroupRecord(int format, long counter, String nonce, String coordinator, S
 
   /** What a group that was never used stands for. */
   static final GroupRecord ABSENT =
-      new GroupRecord(FORMAT, 0, "", "", new State(null, null, Map.of()));
+      new GroupRecord(FORMAT, 0, "", "", 0, new State(null, null, Map.of()));
 
   /**
    * The members, under at most one of Kafka's two protocols, and the offsets.

@@ -1,6 +1,7 @@
 package dev.firth.kafka.group;
 
 import dev.firth.kafka.group.Offsets.Committed;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,7 +59,8 @@ final class OffsetRequests {
       OffsetCommitRequestData request,
       Map<String, Topic> found) {
     Group group = coordinator.group();
-    group.requireMayCommit(sender, request, coordinator.wallMs());
+    group.requireMayCommit(sender, request);
+    group.commits().admit(sender.link(), lowered(group, request, found), coordinator.nowMs());
     OffsetCommitResponseData answer = new OffsetCommitResponseData();
     for (OffsetCommitRequestTopic asked : request.topics()) {
       var results = new OffsetCommitResponseTopic().setName(asked.name());
@@ -79,6 +81,25 @@ final class OffsetRequests {
       }
     }
     return answer;
+  }
+
+  private static Map<CommitOrder.Client, Boolean> lowered(
+      Group group, OffsetCommitRequestData request, Map<String, Topic> found) {
+    String member = group.members().isEmpty() ? "" : request.memberId();
+    Map<CommitOrder.Client, Boolean> lowers = new HashMap<>();
+    for (OffsetCommitRequestTopic asked : request.topics()) {
+      for (OffsetCommitRequestPartition partition : asked.partitions()) {
+        int index = partition.partitionIndex();
+        if (found.get(asked.name()) instanceof Topic topic && topic.has(index)) {
+          long stored = group.offsets().find(topic, index).orElse(NO_OFFSET).offset();
+          lowers.merge(
+              CommitOrder.Client.of(member, topic.name(), index),
+              partition.committedOffset() < stored,
+              Boolean::logicalOr);
+        }
+      }
+    }
+    return lowers;
   }
 
   /** The request is for one group. Without topics it asks for all that the sender may read. */

@@ -9,15 +9,23 @@ import org.apache.kafka.common.protocol.Errors;
 /** Who sent a request, in which version, and over which connection. */
 record Sender(short version, String clientId, String host, Access access, Link link) {
   /**
-   * A connection to a process, whose later connections have higher numbers. Those to different
-   * processes are ordered by the cluster's time of day.
+   * A request's place on its connection.
+   *
+   * @param connection unique among those to all nodes
+   * @param request higher for each later one
+   * @param openedMs the earliest that the connection may have been opened, on the coordinator's
+   *     monotonic clock
    */
-  record Link(String process, long number, long openedMs) {
-    boolean isOlderThan(Link other, long wallMs) {
-      // A time that is still to come is from before the clock was set back.
-      return process.equals(other.process)
-          ? number < other.number
-          : openedMs < other.openedMs && other.openedMs <= wallMs;
+  record Link(String connection, long request, long openedMs) {
+    /** When a connection of unknown age counts as opened: before any commit. */
+    static final long LONG_AGO = CommitOrder.NEVER + 1;
+
+    boolean follows(Link other) {
+      return connection.equals(other.connection) && request > other.request;
+    }
+
+    Link openedAt(long otherMs) {
+      return new Link(connection, request, otherMs);
     }
   }
 

@@ -2,11 +2,11 @@ package dev.firth.kafka.group;
 
 import org.apache.kafka.common.errors.NotCoordinatorException;
 
-/** A member has committed over a newer connection than this request's. That one is then closed. */
+/** A commit {@linkplain CommitOrder may be late}. Its connection is then closed. */
 final class StaleConnectionException extends NotCoordinatorException {
   private static final long serialVersionUID = 1L;
 
   StaleConnectionException() {
-    super("The member has a newer connection");
+    super("Send this commit again over a new connection");
   }
 }

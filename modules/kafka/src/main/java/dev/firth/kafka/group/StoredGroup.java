@@ -14,6 +14,7 @@ import dev.firth.store.Stored;
 import dev.firth.store.Swap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class StoredGroup {
   private final Storage storage;
   private final String key;
   private final String coordinator;
+  private final LongSupplier wallMs;
   private final Supplier<GroupRecord.State> state;
   private final CompletableFuture<Void> lost = new CompletableFuture<>();
 
@@ -64,11 +66,13 @@ final class StoredGroup {
       Storage storage,
       Loaded loaded,
       String coordinator,
+      LongSupplier wallMs,
       Supplier<GroupRecord.State> state) {
     this.loop = loop;
     this.storage = storage;
     this.key = loaded.mark().key();
     this.coordinator = coordinator;
+    this.wallMs = wallMs;
     this.state = state;
     this.record = loaded.record();
     this.blob = loaded.blob();
@@ -197,7 +201,13 @@ final class StoredGroup {
 
   private CompletableFuture<Void> swap(GroupRecord.State now) {
     GroupRecord changed =
-        new GroupRecord(GroupRecord.FORMAT, record.counter() + 1, loop.nonce(), coordinator, now);
+        new GroupRecord(
+            GroupRecord.FORMAT,
+            record.counter() + 1,
+            loop.nonce(),
+            coordinator,
+            wallMs.getAsLong(),
+            now);
     return loop.serve(() -> Json.write(changed))
         .thenCompose(bytes -> storage.swap(key, blob == null ? null : blob.etag(), bytes))
         .thenCompose(

@@ -28,6 +28,8 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteReque
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommittedOffsetsTest extends GroupStories {
   private static final String KEY = "groups/alerts.json";
@@ -101,39 +103,70 @@ class CommittedOffsetsTest extends GroupStories {
     accept(commit(0, 10));
   }
 
-  @Test
-  void aLateCommitFromAnAbandonedConnectionUndoesNothing() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, -600_000, 600_000})
+  void aLateCommitFromAnAbandonedConnectionUndoesNothing(long clockStepMs) {
     JoinGroupResponseData member = joinAlone();
-    var late = commit(member, 0, 7);
-    assertThat(cluster.error(node, sender(late, Access.OPEN, 2), commit(member, 0, 9)))
-        .isEqualTo(Errors.NONE);
-    assertThat(cluster.error(node, sender(late, Access.OPEN, 1), late))
-        .isEqualTo(Errors.NOT_COORDINATOR);
+    Sender.Link abandoned = connect();
+    node.clockErrorMs = clockStepMs;
+    assertThat(over(connect(), commit(member, 0, 9))).isEqualTo(Errors.NONE);
+    assertThat(over(abandoned, commit(member, 0, 7))).isEqualTo(Errors.NOT_COORDINATOR);
     assertThat(cluster.offsets(node, 0)).containsExactly(9L);
+    assertThat(over(connect(), commit(member, 0, 7))).isEqualTo(Errors.NONE);
   }
 
-  /**
-   * Behind one address, a member that leaves a hung node reaches its coordinator through another.
-   */
-  @Test
-  void aLateCommitThatAPausedNodeForwardsUndoesNothing() {
-    JoinGroupResponseData member = joinAlone();
-    var late = commit(member, 0, 7);
-    Sender paused = sender(late, Access.OPEN, new Sender.Link("paused", 2, loop.wallMs() - 9_000));
-    Sender other = sender(late, Access.OPEN, new Sender.Link("other", 1, loop.wallMs()));
-    assertThat(cluster.error(node, other, commit(member, 0, 9))).isEqualTo(Errors.NONE);
-    Errors answer = cluster.error(node, paused, late);
+  /** Behind one address, a node that wakes forwards what has lain in its sockets. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, -600_000, 50_000})
+  void aLateCommitUndoesNothingAtTheNextCoordinator(long clockErrorMs) {
+    Sender.Link abandoned = connect();
+    assertThat(over(connect(), commit(0, 9))).isEqualTo(Errors.NONE);
+    failOver();
+    node.clockErrorMs = clockErrorMs;
+    loop.advance(120_000);
     assertThat(cluster.offsets(node, 0)).containsExactly(9L);
-    assertThat(answer).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(over(abandoned, commit(0, 7))).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(cluster.offsets(node, 0)).containsExactly(9L);
+    assertThat(over(connect(), commit(0, 7))).isEqualTo(Errors.NONE);
   }
 
   @Test
-  void aClockThatIsSetBackLocksNoMemberOut() {
-    var commit = commit(joinAlone(), 0, 7);
-    Sender before = sender(commit, Access.OPEN, new Sender.Link("a", 1, loop.wallMs() + 600_000));
-    Sender after = sender(commit, Access.OPEN, new Sender.Link("b", 1, loop.wallMs()));
-    assertThat(cluster.error(node, before, commit)).isEqualTo(Errors.NONE);
-    assertThat(cluster.error(node, after, commit)).isEqualTo(Errors.NONE);
+  void aCommitThatIsOvertakenWhileItIsForwardedUndoesNothing() {
+    Sender.Link first = connect();
+    assertThat(over(next(first), commit(0, 9))).isEqualTo(Errors.NONE);
+    assertThat(over(first, commit(0, 7))).isEqualTo(Errors.NOT_COORDINATOR);
+  }
+
+  @Test
+  void aLateCommitDoesNotUndoARewind() {
+    accept(commit(0, 8));
+    Sender.Link abandoned = connect();
+    assertThat(over(connect(), commit(0, 2))).isEqualTo(Errors.NONE);
+    assertThat(over(connect(), commit(0, 3))).isEqualTo(Errors.NONE);
+    assertThat(over(abandoned, commit(0, 9))).isEqualTo(Errors.NOT_COORDINATOR);
+  }
+
+  @Test
+  void anIdleGroupIsRewoundAtTheFirstTry() {
+    accept(commit(0, 9));
+    loop.advance(600_000);
+    Sender.Link link = connect();
+    assertThat(over(link, commit(0, 5))).isEqualTo(Errors.NONE);
+    assertThat(over(connect(), commit(1, 5))).isEqualTo(Errors.NONE);
+    assertThat(over(next(link), commit(0, 2))).isEqualTo(Errors.NONE);
+  }
+
+  private Sender.Link connect() {
+    loop.advance(1);
+    return Requests.link(loop.nowMs(), loop.nowMs());
+  }
+
+  private static Sender.Link next(Sender.Link link) {
+    return new Sender.Link(link.connection(), link.request() + 1, link.openedMs());
+  }
+
+  private Errors over(Sender.Link link, ApiMessage request) {
+    return cluster.error(node, sender(request, Access.OPEN, link), request);
   }
 
   @Test
@@ -281,6 +314,6 @@ class CommittedOffsetsTest extends GroupStories {
     Caller caller =
         new Caller(
             Set.of(scope), List.of(tables), List.of(groups), null, false, Caller.NEVER, null);
-    return cluster.error(node, sender(request, caller, 0), request);
+    return cluster.error(node, sender(request, caller), request);
   }
 }

@@ -5,6 +5,7 @@ import dev.firth.runtime.api.Access;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
@@ -44,10 +45,17 @@ final class Requests {
   static final int SESSION_MS = 10_000;
   static final int REBALANCE_MS = 20_000;
 
+  private static final AtomicLong SENT = new AtomicLong();
+
   private Requests() {}
 
-  static Sender sender(ApiMessage request, Access access, long connection) {
-    return sender(request, access, new Sender.Link("", connection, 0));
+  /** Its connection is newer than any commit. */
+  static Sender sender(ApiMessage request, Access access) {
+    return sender(request, access, link(0, Long.MAX_VALUE));
+  }
+
+  static Sender.Link link(long connection, long openedMs) {
+    return new Sender.Link("connection " + connection, SENT.incrementAndGet(), openedMs);
   }
 
   static Sender sender(ApiMessage request, Access access, Sender.Link link) {

@@ -61,7 +61,7 @@ final class SimulatedCluster {
 
   @SuppressWarnings("unchecked") // The test knows what answers its request.
   <A extends ApiMessage> CompletableFuture<A> send(SimulatedNode node, ApiMessage request) {
-    return (CompletableFuture<A>) node.ask(Requests.sender(request, Access.OPEN, 0), request);
+    return (CompletableFuture<A>) node.ask(Requests.sender(request, Access.OPEN), request);
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals")
@@ -70,7 +70,7 @@ final class SimulatedCluster {
   }
 
   Errors error(SimulatedNode node, ApiMessage request) {
-    return error(node, Requests.sender(request, Access.OPEN, 0), request);
+    return error(node, Requests.sender(request, Access.OPEN), request);
   }
 
   Errors error(SimulatedNode node, Sender sender, ApiMessage request) {

@@ -55,6 +55,7 @@ final class SimulatedConsumer {
   private List<Integer> assigned = List.of();
   private @Nullable SimulatedNode coordinator;
   private long connection;
+  private long openedMs;
   private String id = "";
   private int generation;
 
@@ -154,6 +155,7 @@ final class SimulatedConsumer {
       case NOT_COORDINATOR, COORDINATOR_NOT_AVAILABLE -> {
         coordinator = null;
         connection++;
+        openedMs = loop.nowMs();
       }
       case UNKNOWN_MEMBER_ID -> {
         id = "";
@@ -171,7 +173,8 @@ final class SimulatedConsumer {
             loop,
             timeoutMs,
             "A request",
-            coordinator.ask(sender(request, Access.OPEN, connection), request))
+            coordinator.ask(
+                sender(request, Access.OPEN, Requests.link(connection, openedMs)), request))
         .thenApply(
             answer -> {
               Errors error = Requests.error(answer);

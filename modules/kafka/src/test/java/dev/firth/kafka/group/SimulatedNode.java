@@ -24,6 +24,7 @@ final class SimulatedNode implements Loop, ClusterView {
   final FaultyStore store;
   final Storage storage;
   final Groups groups;
+  long clockErrorMs;
 
   private final SimulatedCluster cluster;
   private final List<Runnable> held = new ArrayList<>();
@@ -139,7 +140,7 @@ final class SimulatedNode implements Loop, ClusterView {
 
   @Override
   public long wallMs() {
-    return cluster.loop.wallMs();
+    return cluster.loop.wallMs() + clockErrorMs;
   }
 
   @Override
