@@ -69,7 +69,13 @@ class Admin:
     def set_buckets(self, count: int) -> None:
         update = {"action": "set-properties", "updates": {"firth.buckets": str(count)}}
         sent = time.monotonic()
-        reply = self._call("POST", self._path, {"requirements": [], "updates": [update]}, (200,))
+        # A node that was paused refuses the change, and asks for it again.
+        replies = (
+            self.change({"requirements": [], "updates": [update]}) for _ in itertools.count()
+        )
+        reply = next(reply for reply in replies if b"was held up" not in reply.body)
+        if reply.status != 200:
+            raise ValueError(f"Doubling {self._table.name}: {reply}")
         self._context.recorder.add(Doubled(self._table.name, count, sent, reply.answered))
 
     def change(self, commit: dict[str, Any]) -> Reply:
