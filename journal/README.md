@@ -612,6 +612,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 **Bugs**
 
 - [librdkafka can take a minute to commit to a new coordinator](bugs/librdkafka-circles-after-a-failover.md)
+- [librdkafka renumbered records that were logged](bugs/librdkafka-renumbered-logged-records.md)
+- [A late commit turned a group's offset back](bugs/late-commit-turned-an-offset-back.md)
 - [A refused batch doubled the one before it](bugs/refused-batch-doubled-another.md)
 
 ## Commands, operations and security

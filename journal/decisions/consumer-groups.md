@@ -29,7 +29,7 @@ A client that is no member has no identity, so only the first rule protects it. 
 
 At first connections were compared only within one node. Behind one address, a member that leaves a hung node goes on through another, and the hung one forwards its commit on waking. In a story, that turned 9 back to 7.
 Connections to different nodes are now ordered by when they were opened, on the cluster's clock. Ordering them by first sight needs no clock, but takes a connection whose only commit was the late one for the newest.
-A clock that is set back between the two connections leaves that gap open, and rows are then read again. Behind one address, a client that is no member still has it.
+That left the gap open for a clock that is set back, and for clients that are no members. [Another rule](../bugs/late-commit-turned-an-offset-back.md) has since replaced the order of connections.
 
 At first the takeover rule also refused a KIP-848 member's leaving. I noticed that while looking into the audit's long waits, and exempted it.
 

@@ -32,11 +32,11 @@ Eleven faults were planted in one record, one at a time, such as a skipped row, 
 | A `consumer` group skipped 1,249 rows of a table that was made again | Members that had seen the table missing no longer counted as its readers, so their retried commits were taken | Fixed |
 | Python followers died with `AttributeError` | A draining node closes the connection on which it was found | Fixed |
 | Java followers waited up to 14 s after all nodes were back, and `firth tail` once 29 s | Learned addresses refused the old cluster tag, and the client kept picking them. The 29 s was not traced. | Fixed: a seed is asked for the tag |
-| librdkafka producers with refused or expired records had 592 of 30,264 doubled. 40 that were reported refused were in the table. | Any failed record makes it renumber all batches in doubt | Open: `test_kafka_renumbering.py` |
+| librdkafka producers with refused or expired records had 592 of 30,264 doubled. 40 that were reported refused were in the table. | Any failed record makes it renumber all batches in doubt | [Fixed later](../bugs/librdkafka-renumbered-logged-records.md) |
 
 One rule, in `EarlierBatches`, replaced the note and the list of deferred refusals. With the same faults, eight librdkafka producers logged a skipped sequence in 8 and 12 lines before it, and in none after.
 
-For the open bug, two ways were considered and not built. Comparing a new epoch's batch with earlier ones would drop records that are truly equal, and librdkafka may batch them anew.
+For the last bug, two ways were considered and not built. Comparing a new epoch's batch with earlier ones would drop records that are truly equal, and librdkafka may batch them anew.
 A fatal error for every bad record would stop producers that go on with Kafka, and would not help with timeouts.
 
 ## Time
