@@ -91,7 +91,7 @@ def test_a_bad_record_does_not_double_one_whose_answer_is_lost(
         relay.held[1][0].sendall(relay.held[1][1])
         eventually(lambda: producer.flush(0.1) <= 1 or None, "the refusal")
         relay.held[0][0].shutdown(socket.SHUT_RDWR)
-        with pytest.raises(KafkaException, match="FATAL.*OUT_OF_ORDER_SEQUENCE_NUMBER"):
+        with pytest.raises(KafkaException, match=r"FATAL.*OUT_OF_ORDER_SEQUENCE_NUMBER"):
             eventually(lambda: producer.poll(0.1) < 0 or None, "the producer to stop")
         relay.shutdown()
 
