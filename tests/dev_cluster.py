@@ -6,6 +6,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import time
 import urllib.error
 import urllib.request
@@ -178,6 +179,12 @@ def await_exit(pid: int) -> None:
         return not state.strip() or state.strip().startswith(b"Z") or None
 
     eventually(gone, f"process {pid} to end")
+
+
+def pip_install(source: str, target: Path) -> None:
+    install = [sys.executable, "-m", "pip", "install", "-q", "--target", str(target)]
+    offline = ["--no-index", "--no-deps", "--no-build-isolation", "--disable-pip-version-check"]
+    subprocess.run([*install, *offline, source], check=True)
 
 
 def clean_environment() -> dict[str, str]:

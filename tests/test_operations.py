@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import tarfile
 import urllib.request
 from pathlib import Path
@@ -26,6 +27,7 @@ from dev_cluster import (
     clean_environment,
     dev_cluster,
     eventually,
+    pip_install,
 )
 from plain_clients import ROWS, PlainClients
 
@@ -202,6 +204,8 @@ def test_the_release_archive_runs_in_an_empty_folder(tmp_path: Path) -> None:
         contents.extractall(tmp_path / "installed here", filter="data")
     (firth,) = tmp_path.glob("installed here/*/bin/firth")
     command = [str(firth), "dev", "--nodes", "1", "--port", "0", "--latency", "0"]
+    pip_install(str(firth.parents[1] / "python"), tmp_path / "packages")
+    script = "import firth; firth.Client().writer('test.released').write({'robot': 'r'}).result()"
 
     with subprocess.Popen(command, cwd=tmp_path, env=clean_environment()) as dev:
         try:
@@ -209,7 +213,12 @@ def test_the_release_archive_runs_in_an_empty_folder(tmp_path: Path) -> None:
             cluster = DevCluster(tmp_path / ".firth")
             create(cluster, "test.released")
             write(cluster.url, "test.released", "w:1")
-            assert cluster.read("test.released", rows=20).num_rows == 20
+            installed = cluster.environment() | {"PYTHONPATH": str(tmp_path / "packages")}
+            python = [sys.executable, "-c", script]
+            subprocess.run(
+                python, cwd=tmp_path, env={**clean_environment(), **installed}, check=True
+            )
+            assert cluster.read("test.released", rows=21).num_rows == 21
             # A JVM unmaps a class archive that does not fit, and says nothing.
             for pid in [dev.pid, cluster.nodes[0].pid, *cluster.store["pids"]]:
                 assert "/lib/classes.jsa" in Path(f"/proc/{pid}/maps").read_text()

@@ -19,7 +19,7 @@ from pyiceberg.types import LongType
 
 import all_types
 import firth
-from dev_cluster import ROOT, DevCluster, clean_environment, dev_cluster, eventually
+from dev_cluster import ROOT, DevCluster, clean_environment, dev_cluster, eventually, pip_install
 from test_python_endings import Gate
 
 EVENTS = pa.schema([("robot", pa.string()), ("n", pa.int64())])
@@ -336,9 +336,7 @@ def test_the_package_installs_from_git_and_writes(
     cluster: DevCluster, client: firth.Client, table: str, tmp_path: Path
 ) -> None:
     client.create_table(table, EVENTS, key="robot")
-    install = [sys.executable, "-m", "pip", "install", "-q", "--target", str(tmp_path)]
-    offline = ["--no-index", "--no-deps", "--no-build-isolation", "--disable-pip-version-check"]
-    subprocess.run([*install, *offline, f"git+file://{ROOT}#subdirectory=python"], check=True)
+    pip_install(f"git+file://{ROOT}#subdirectory=python", tmp_path)
     # It never closes the writer, as a hurried script would not.
     script = f"import firth; firth.Client().writer('{table}').write({{'robot': 'r', 'n': 1}})"
 
