@@ -12,8 +12,9 @@ import tempfile
 from pathlib import Path
 
 from audit.upgrade import sample
+from audit.upgrade.checks import Checks
 from audit.upgrade.cluster import Cluster
-from audit.upgrade.releases import EARLIER
+from audit.upgrade.releases import CURRENT, EARLIER
 from audit.upgrade.story import Ending, Stage, Story
 
 
@@ -32,24 +33,33 @@ def main() -> None:
     )
     add = parser.add_argument
     endings = ", ".join(ending.value for ending in Ending)
-    add("stages", type=stage, nargs="+", metavar="RELEASE:ENDING", help=f"endings: {endings}")
+    add("stages", type=stage, nargs="*", metavar="RELEASE:ENDING", help=f"endings: {endings}")
     add("--interrupt", action="store_true", help="kills new nodes in the middle of the upgrade")
     add("--save", type=Path, metavar="FILE", help="only fills a small store, and archives it")
+    add("--open", type=Path, metavar="FILE", help="checks such an archive, and builds no release")
     add("--ports", type=int, nargs=2, default=[10_000, 16_000], metavar=("FROM", "TO"))
     arguments = parser.parse_args()
+    if bool(arguments.stages) == bool(arguments.open):
+        parser.error("give either releases or --open")
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = Path(tempfile.mkdtemp(prefix="firth-upgrade-"))
     print(f"The store and the logs are in {folder}, and stay there after a failure.", flush=True)
-    with Cluster(folder, range(*arguments.ports), latency="20-80", grace_s=10) as cluster:
-        story = Story(cluster, small=arguments.save is not None)
-        story.fill(arguments.stages)
-        if arguments.save:
-            sample.save(cluster, story.ledger, arguments.save)
-        else:
-            checks = story.upgrade(arguments.interrupt)
+    ports = range(*arguments.ports)
+    if arguments.open:
+        with Cluster(folder, ports, latency="0", grace_s=4) as cluster:
+            cluster.start_store(CURRENT)
+            checks = Checks(cluster, sample.restore(cluster, arguments.open))
+            cluster.start_nodes(CURRENT, 1)
             checks.run()
-            cluster.say(f"every check held: {dict(checks.counts)}")
+    else:
+        with Cluster(folder, ports, latency="20-80", grace_s=10) as cluster:
+            story = Story(cluster, small=arguments.save is not None)
+            story.fill(arguments.stages)
+            if arguments.save:
+                sample.save(cluster, story.ledger, arguments.save)
+            else:
+                story.upgrade(arguments.interrupt).run()
     shutil.rmtree(folder)
 
 

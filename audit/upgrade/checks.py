@@ -29,7 +29,7 @@ class Checks:
         self._old_keys = set(cluster.keys())
         self._erased: set[str] = set()
         self._present: set[str] = set()
-        self.counts: Counter[str] = Counter()
+        self._counts: Counter[str] = Counter()
 
     def run(self) -> None:
         """The order matters: later steps change what earlier ones look at."""
@@ -47,9 +47,13 @@ class Checks:
             self.erasure_and_collection,
             self.rows,
         ]
+        # From here on, the start of a log moves only when a step asks for it.
+        for table in TABLES:
+            self._set(table.name, {"firth.recent-snapshots": 200})
         for step in steps:
             self._cluster.say(f"checking {step.__name__}")
             step()
+        self._cluster.say(f"every check held: {json.dumps(self._counts)}")
 
     def rows(self) -> None:
         """Each acknowledged row is there once, with its values and offset, and no other is."""
@@ -78,13 +82,13 @@ class Checks:
         for writer in {write.writer for write in writes}:
             own = [write for write in writes if write.writer == writer]
             chosen += own[:-3:stride] + own[-3:]
-        self.counts["writes"], self.counts["repeated"] = len(writes), len(chosen)
-        self.counts["unanswered"] = sum(write.parts is None for write in writes)
+        self._counts["writes"], self._counts["repeated"] = len(writes), len(chosen)
+        self._counts["unanswered"] = sum(write.parts is None for write in writes)
         with ThreadPoolExecutor(16) as pool:
             added = list(zip(chosen, pool.map(self._repeat, chosen), strict=True))
             list(pool.map(self._reuse_id, chosen[::7]))
-        self.counts["added whole by a repeat"] = sum(n == len(w.rows) for w, n in added)
-        self.counts["completed by a repeat"] = sum(0 < n < len(w.rows) for w, n in added)
+        self._counts["added whole by a repeat"] = sum(n == len(w.rows) for w, n in added)
+        self._counts["completed by a repeat"] = sum(0 < n < len(w.rows) for w, n in added)
 
     def repeated_files(self) -> None:
         """Today's `firth write` adds nothing to what an earlier one wrote under the same name."""
@@ -109,14 +113,14 @@ class Checks:
                 assert status["rows"] == sum(map(len, job.rows)), status
             else:
                 imports.finish(self._cluster, CURRENT, job)
-                self.counts["imports finished"] += 1
+                self._counts["imports finished"] += 1
 
     def compaction(self) -> None:
         def old_flushes() -> int:
             live = self._cluster.read_table(EVENTS.name, _live_files)
             return sum("/rows/" in key for key in live & self._old_keys)
 
-        before = self.counts["old files to merge"] = old_flushes()
+        before = self._counts["old files to merge"] = old_flushes()
         self._set(EVENTS.name, {"firth.compaction.enabled": "true"})
         wait_for("old files to be merged", lambda: old_flushes() < before)
 
@@ -125,7 +129,7 @@ class Checks:
         for table in TABLES:
             stored = {row["uid"]: row for row in self._rows_in_log(table)}
             followed = self._follow(table.name)
-            self.counts["rows followed"] += len(followed)
+            self._counts["rows followed"] += len(followed)
             for rows in (followed, self._consume(table.name)):
                 _require_same(f"the log of {table.name}", (row["uid"] for row in rows), [*stored])
                 for row in rows:
@@ -162,7 +166,7 @@ class Checks:
         wait_for("expired files to be deleted", collected)
         wait_for("the old nodes to leave the roster", retired)
         left = self._old_keys.intersection(self._cluster.keys())
-        self.counts["old objects deleted"] = len(self._old_keys - left)
+        self._counts["old objects deleted"] = len(self._old_keys - left)
         for table in (EVENTS, TRIPS):
             folder = _key(self._cluster.read_table(table.name, Table.location))
             files = {key for key in left if key.startswith(folder) and key.endswith(".parquet")}
@@ -186,7 +190,7 @@ class Checks:
         for row in expected:
             assert values(found[row["uid"]]) == values(row), (found[row["uid"]], row)
         self._present |= found.keys()
-        self.counts["rows"] = len(self._present)
+        self._counts["rows"] = len(self._present)
         if writes and not self._erased_of(table):
             self._check_offsets(table, writes, found)
 
@@ -229,15 +233,19 @@ class Checks:
         return list(self._cluster.call("POST", path, write.rows, write.id)["parts"])
 
     def _rows_in_log(self, table: Streaming) -> list[Row]:
-        """All streamed rows, but for those before a gap that 0.1.0 made in the table's history."""
+        """All streamed rows, unless 0.1.0 has thinned the table's history, which left gaps.
+
+        The log then starts at a retained version: at the latest, the next release's tag.
+        """
         rows = list(filter(_streamed, self._scan(table.name)))
+        tags = {tag: uids for name, tag, uids in self._ledger.tags if name == table.name}
+        if not (table.early_upkeep and "tag_0_1_0" in tags):
+            return rows
+        del tags["tag_0_1_0"]
+        old = {row["uid"] for row in rows if "/0_1_0-" in row["uid"]}
+        old.update(next(iter(tags.values()), []))
         starts = self._offsets(table.name, "earliest")
-        return [
-            row
-            for row in rows
-            if row["_offset"] >= starts[row["_bucket"]]
-            or not (table.early_upkeep and "/0_1_0-" in row["uid"])
-        ]
+        return [r for r in rows if r["_offset"] >= starts[r["_bucket"]] or r["uid"] not in old]
 
     def _follow(self, table: str) -> list[Row]:
         offsets, ends = self._offsets(table, "earliest"), self._offsets(table, "latest")

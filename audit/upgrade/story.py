@@ -17,7 +17,7 @@ NODES = 3
 
 
 class Ending(Enum):
-    """How a release's nodes stop, all at once and under load."""
+    """How a release's nodes stop, always under load."""
 
     DRAIN = "drain"
     KILL = "kill"
@@ -27,6 +27,8 @@ class Ending(Enum):
     """0.3.0 is killed with writes of several keys in its logs, and their round undecided."""
     DECIDED_ROUND = "decided-round"
     """The same, but the round is committed, and no owner has heard so."""
+    TAKEOVER = "takeover"
+    """One is killed, and the others as they take over. Up to 0.2.0, that leaves writes in part."""
     DOUBLING = "doubling"
     """A kill while a table's buckets are being doubled."""
 
@@ -93,6 +95,8 @@ class Story:
             time.sleep(2.5)
         elif ending is Ending.DOUBLING:
             self._begin_doubling()
+        elif ending is Ending.TAKEOVER:
+            self._begin_takeover()
         signals = {Ending.DRAIN: signal.SIGTERM, Ending.PAUSE: signal.SIGSTOP}
         for node in cluster.nodes:
             node.process.signal(signals.get(ending, signal.SIGKILL))
@@ -102,6 +106,13 @@ class Story:
             for node in cluster.nodes:
                 node.process.wait()
         cluster.store.set_faults([])
+
+    def _begin_takeover(self) -> None:
+        cluster, victim = self._cluster, self._cluster.nodes[0]
+        members = cluster.record("roster")["members"]
+        key = next(f"nodes/{each['id']}" for each in members if each["url"] == victim.url)
+        victim.process.kill()
+        wait_for("a takeover", lambda: cluster.record(key)["state"] != "LIVE")
 
     def _begin_doubling(self) -> None:
         cluster, head = self._cluster, _head(EVENTS.name)
