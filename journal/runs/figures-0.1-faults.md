@@ -27,7 +27,7 @@ At 210208a it caught the removal of each of 43 safeguards.
 
 ## The audit
 
-Each row is one run, or the worse of two, of [the audit](../../docs/guarantees.md#the-audit), with four nodes, TLS, tokens, upkeep, imports and rebalancing, and the stand-in at 50-200 ms.
+Each row is one run, or the worse of two, of [the audit](../../audit/README.md), with four nodes, TLS, tokens, upkeep, imports and rebalancing, and the stand-in at 50-200 ms.
 No run lost, doubled, altered or reordered a row. The waits leave out storms, and the time for which the store or every node was down.
 
 | Where, and how | Commit, seed | To be visible | Longest wait | Promises |

@@ -8,7 +8,7 @@ The manual of 0.2.0 had these tables. [The known faults](known-faults-of-0.2.md)
 |---|---|---|
 | 15 s | [1.5 GB/s on 70 two-core nodes](../../docs/performance.md#on-separate-machines), of which one was paused and eight were killed | Writes to one of 300 tables waited longer, up to 29.9 s. Its likely causes are fixed, and the run has not been repeated. |
 | 15 s | [1.5 GB/s on one machine that it filled](../../docs/performance.md#under-faults), with the hottest node killed | Writes waited 16 s in the one run of three whose nodes were starved of CPU |
-| 15 s | [The audit](../../docs/guarantees.md#the-audit), when three of four nodes failed within 5 s | In two of five runs, stock writers that give each node 2.5 s waited too long: Flight up to 17.5 s, and HTTP 15.6 s |
+| 15 s | [The audit](../../audit/README.md), when three of four nodes failed within 5 s | In two of five runs, stock writers that give each node 2.5 s waited too long: Flight up to 17.5 s, and HTTP 15.6 s |
 | Both | [The audit](#runs-of-the-audit) with `--cuts`, on CPUs that other audits had filled | Rows took 35 s to be visible and writes waited 61 s, some before any cut. The cause is not known. |
 | 15 s | The same run, during two cuts between nodes | A stock Flight writer that repeated writes from before several doublings waited 32 s. It left each node after 2.5 s, and answers took 3 to 8 s. |
 | 10 s | [Two of 100,000 simulated seeds](#seeds-that-failed) | In both, a clock had jumped before the fault |
