@@ -87,7 +87,7 @@ public final class Node {
             cluster,
             environment.peers(),
             id -> standing(storage, id),
-            new OtherRowCopies(loop, storage.at(Priority.UPKEEP)),
+            new OtherRowCopies(loop, storage.at(Priority.UPKEEP), cluster, environment.peers()),
             environment.allocator(),
             settings.graceMs());
   }

@@ -2,13 +2,17 @@ package dev.firth.node;
 
 import static java.util.function.Predicate.not;
 
+import dev.firth.cluster.checkpoint.Checkpointer;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Segment;
 import dev.firth.cluster.routing.Letterbox;
 import dev.firth.imports.Redaction;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.Peers;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
+import dev.firth.tables.Membership;
+import dev.firth.tables.Peer;
 import dev.firth.upkeep.Erasures;
 import java.util.List;
 import java.util.UUID;
@@ -16,7 +20,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Shows erasures the objects of the cluster and of imports that hold rows. */
-record OtherRowCopies(Loop loop, Storage storage) implements Erasures.OtherCopies {
+record OtherRowCopies(Loop loop, Storage storage, Membership nodes, Peers peers)
+    implements Erasures.OtherCopies {
+  private static final long CALL_MS = 1_000;
+
   /** Fillers are left out. They have no rows, and stay for as long as their log is idle. */
   @Override
   public CompletableFuture<List<String>> logs() {
@@ -27,6 +34,13 @@ record OtherRowCopies(Loop loop, Storage storage) implements Erasures.OtherCopie
                 Stream.concat(segments.stream().filter(not(Segment::isFiller)), letters.stream())
                     .map(Listed::key)
                     .toList());
+  }
+
+  @Override
+  public void sweepLogs() {
+    for (Peer node : nodes.members()) {
+      var _ = peers.call(node.url(), Checkpointer.SWEEP_LOG, new byte[0], CALL_MS);
+    }
   }
 
   @Override

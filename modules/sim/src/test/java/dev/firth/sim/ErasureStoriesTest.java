@@ -79,7 +79,7 @@ class ErasureStoriesTest {
     story.world.run(3_000);
     landAgain.run();
 
-    assertErasureEndsWithin(15 * 60_000);
+    assertErasureEndsWithin(120_000);
   }
 
   @Stories
@@ -100,7 +100,9 @@ class ErasureStoriesTest {
     story.stopReaders();
     assertThat(call("PUT", condition()).ok()).isTrue();
     for (long waitedMs = 0; !storedState().equals("erased"); waitedMs += 5_000) {
-      assertThat(waitedMs).as(storedState()).isLessThan(ms);
+      assertThat(waitedMs)
+          .as("%s, with %s", storedState(), story.rig.store().keysUnder("logs/"))
+          .isLessThan(ms);
       story.world.run(5_000);
     }
     assertThat(traces.in(story.rig.store())).isEmpty();

@@ -27,6 +27,12 @@ public final class Erasures {
     /** The keys of all nodes' log segments and letters. Each is deleted once it is not needed. */
     CompletableFuture<List<String>> logs();
 
+    /**
+     * Asks the nodes to delete the segments that a slow copy of a put has stored again after their
+     * deletion. Unasked, they look for those only every ten minutes.
+     */
+    void sweepLogs();
+
     /** Removes the text of inputs from the records of a table's closed imports. */
     CompletableFuture<Void> redactImports(UUID table);
   }

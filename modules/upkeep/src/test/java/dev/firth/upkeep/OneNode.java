@@ -171,6 +171,9 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   }
 
   @Override
+  public void sweepLogs() {}
+
+  @Override
   public CompletableFuture<Void> redactImports(UUID table) {
     return Futures.done();
   }

@@ -35,6 +35,9 @@ import java.util.stream.Stream;
  * the replay start moves on past them. So the log stays short for all other tables.
  */
 public final class Checkpointer {
+  /** The peer call that leads to {@link dev.firth.cluster.log.LogWriter#sweepAtNextTrim}. */
+  public static final String SWEEP_LOG = "log.sweep";
+
   private static final long CHECKPOINT_MS = 4_000;
   private static final long TRIM_MS = 2_000;
 
@@ -62,6 +65,14 @@ public final class Checkpointer {
     this.heartbeat = heartbeat;
     context.life().repeat(CHECKPOINT_MS, "A checkpoint of write IDs", this::checkpointAlone);
     context.life().repeat(TRIM_MS, "Trimming the log", this::trim);
+    context
+        .peers()
+        .serve(
+            SWEEP_LOG,
+            _ -> {
+              ingest.log().sweepAtNextTrim();
+              return CompletableFuture.completedFuture(new byte[0]);
+            });
   }
 
   /** What the node's record may say now. */
