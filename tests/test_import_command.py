@@ -124,6 +124,23 @@ def test_small_inputs_share_files_and_keep_their_long_text(
     assert cluster.read(table, len(rows)).sort_by("n").to_pylist() == rows
 
 
+def test_small_inputs_share_the_files_of_a_partition(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    rows = [{"n": n, "site": f"site-{n % 2}"} for n in range(2000)]
+    for number in range(200):
+        own = pa.Table.from_pylist(rows[10 * number : 10 * number + 10])
+        pyarrow.csv.write_csv(own.select([number % 2, 1 - number % 2]), tmp_path / f"{number}.csv")
+
+    options = ["--partition-by", "site", "--parts", "1", "--json"]
+    done = cluster.firth("import", table, str(tmp_path), *options)
+
+    assert json.loads(done.stdout)["files"] <= 2 * 32, "a part reads at most 32 inputs at once"
+    for site in range(2):
+        found = cluster.catalog().load_table(table).scan(f"site == 'site-{site}'").to_arrow()
+        assert found.sort_by("n").to_pylist() == rows[site::2]
+
+
 def test_a_bad_row_deep_in_a_split_file_is_named(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:

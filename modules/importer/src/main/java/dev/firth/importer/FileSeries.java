@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns small batches of an unpartitioned table's rows into large files, one after another. */
-final class FileSeries implements RowFeed.ColumnDrain, AutoCloseable {
+final class FileSeries implements RowFeed.ColumnDrain, FileSink {
   /** Small enough to stay in a core's cache. */
   static final int BATCH_BYTES = 64 << 10;
 
@@ -48,7 +48,7 @@ final class FileSeries implements RowFeed.ColumnDrain, AutoCloseable {
 
   private void finishIfFull() throws IOException {
     if (rowBytes() >= fileRowBytes) {
-      finishFile();
+      finish();
     }
   }
 
@@ -57,13 +57,20 @@ final class FileSeries implements RowFeed.ColumnDrain, AutoCloseable {
     return new RowFeed(schema, BATCH_BYTES, this);
   }
 
-  /** How many bytes of rows the unfinished file has. */
-  long rowBytes() {
+  @Override
+  public void add(Parallel.Action<RowFeed> reader, long inputBytes) throws IOException {
+    RowFeed feed = newFeed();
+    reader.accept(feed);
+    feed.flush();
+  }
+
+  @Override
+  public long rowBytes() {
     return file == null ? 0 : file.rowBytes();
   }
 
-  /** Passes on the file that is being written, if there is one. */
-  void finishFile() throws IOException {
+  @Override
+  public void finish() throws IOException {
     if (file != null) {
       EncodedFile finished = file.finish(ByteBufAllocator.DEFAULT);
       close();

@@ -20,47 +20,47 @@ final class OpenFiles implements AutoCloseable {
 
   private static final int UPLOADS = 16;
 
-  private record Open(FileSeries series, MemoryBudget.Reservation memory) implements AutoCloseable {
+  private record Open(FileSink sink, MemoryBudget.Reservation memory) implements AutoCloseable {
     @Override
     public void close() {
-      series.close();
+      sink.close();
       memory.close();
     }
   }
 
-  private final Supplier<FileSeries> newSeries;
+  private final Supplier<FileSink> newSink;
   private final MemoryBudget memory;
   private final Deque<Open> idle = new ConcurrentLinkedDeque<>();
 
   /** Nobody may wait for this memory, since a file can hold it until its part ends. */
-  OpenFiles(Supplier<FileSeries> newSeries, MemoryBudget memory) {
-    this.newSeries = newSeries;
+  OpenFiles(Supplier<FileSink> newSink, MemoryBudget memory) {
+    this.newSink = newSink;
     this.memory = memory;
   }
 
   /** If this fails, the rows of other pieces are lost with it, so the whole attempt must fail. */
-  void add(Parallel.Action<FileSeries> piece) throws IOException {
+  void add(Parallel.Action<FileSink> piece) throws IOException {
     Open earlier = idle.pollFirst();
-    FileSeries series = earlier == null ? newSeries.get() : earlier.series();
+    FileSink sink = earlier == null ? newSink.get() : earlier.sink();
     Optional<MemoryBudget.Reservation> room = Optional.empty();
     try {
       try (var _ = earlier == null ? null : earlier.memory()) {
-        piece.accept(series);
+        piece.accept(sink);
       }
-      if (series.rowBytes() < ENOUGH_ROW_BYTES) {
-        room = memory.tryReserve(COPIES * series.rowBytes());
+      if (sink.rowBytes() < ENOUGH_ROW_BYTES) {
+        room = memory.tryReserve(COPIES * sink.rowBytes());
       }
       if (room.isEmpty()) {
-        series.finishFile();
+        sink.finish();
       }
     } finally {
-      room.ifPresentOrElse(held -> idle.addFirst(new Open(series, held)), series::close);
+      room.ifPresentOrElse(held -> idle.addFirst(new Open(sink, held)), sink::close);
     }
   }
 
   /** Passes on every open file, once all pieces are done. */
   void finish() throws IOException {
-    Parallel.each(List.copyOf(idle), UPLOADS, open -> open.series().finishFile());
+    Parallel.each(List.copyOf(idle), UPLOADS, open -> open.sink().finish());
   }
 
   @Override

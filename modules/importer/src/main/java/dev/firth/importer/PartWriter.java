@@ -13,7 +13,6 @@ import dev.firth.rows.RowSchema;
 import dev.firth.rows.format.Field;
 import dev.firth.runtime.Json;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -66,8 +65,7 @@ final class PartWriter implements AutoCloseable {
     this.memory = memory;
     this.forPages = forPages;
     this.batchBytes = (int) Math.min(Parts.PIECE_BYTES, memory.bytes() / CONVERSION_COPIES);
-    this.openFiles =
-        new OpenFiles(() -> new FileSeries(rowSchema(), batchBytes, this::upload), forOpenFiles);
+    this.openFiles = new OpenFiles(this::newSink, forOpenFiles);
   }
 
   /** The files so far, as a view that any thread may read. */
@@ -123,36 +121,19 @@ final class PartWriter implements AutoCloseable {
     }
   }
 
-  private interface Source {
-    void readInto(RowFeed feed) throws IOException;
-  }
-
-  private void convert(long inputBytes, long heldBytes, Source source) throws IOException {
+  private void convert(long inputBytes, long heldBytes, Parallel.Action<RowFeed> reader)
+      throws IOException {
     long rowBytes = Math.min(batchBytes, EXPANSION * inputBytes);
     try (var _ = memory.reserve(heldBytes + CONVERSION_COPIES * rowBytes)) {
-      Parallel.compute(source, rows -> encode(rows, inputBytes));
+      Parallel.compute(reader, _ -> openFiles.add(sink -> sink.add(reader, inputBytes)));
     }
   }
 
-  private void encode(Source source, long inputBytes) throws IOException {
-    if (spec.fields().isEmpty()) {
-      openFiles.add(files -> drain(source, files.newFeed()));
-    } else {
-      RowFeed feed =
-          new RowFeed(
-              rowSchema(), batchBytes, rows -> upload(rows.encode(ByteBufAllocator.DEFAULT)));
-      feed.reserve((int) Math.min(batchBytes, inputBytes));
-      drain(source, feed);
-    }
-  }
-
-  private RowSchema rowSchema() {
-    return RowSchema.unkeyed(spec.schema(), spec);
-  }
-
-  private static void drain(Source source, RowFeed feed) throws IOException {
-    source.readInto(feed);
-    feed.flush();
+  private FileSink newSink() {
+    RowSchema schema = RowSchema.unkeyed(spec.schema(), spec);
+    return spec.fields().isEmpty()
+        ? new FileSeries(schema, batchBytes, this::upload)
+        : new PartitionedFiles(schema, batchBytes, this::upload);
   }
 
   private void upload(List<EncodedFile> files) throws IOException {

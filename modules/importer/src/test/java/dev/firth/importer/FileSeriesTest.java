@@ -49,7 +49,7 @@ class FileSeriesTest {
         feed.add((parser, _) -> parser.cells(List.of("n", "text"), cells));
       }
       feed.flush();
-      files.finishFile();
+      files.finish();
     }
     assertThat(grown).hasSize(3).containsExactlyElementsOf(whole);
   }

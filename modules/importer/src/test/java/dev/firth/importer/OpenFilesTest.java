@@ -50,7 +50,7 @@ class OpenFilesTest {
   @Test
   void aFailedPieceGivesItsMemoryBack() throws IOException {
     files.add(this::addRows);
-    Parallel.Action<FileSeries> failing =
+    Parallel.Action<FileSink> failing =
         _ -> {
           throw new IOException("unreadable");
         };
@@ -58,12 +58,14 @@ class OpenFilesTest {
     assertThat(memory.tryReserve(MEMORY)).isPresent();
   }
 
-  private void addRows(FileSeries series) throws IOException {
-    RowFeed feed = series.newFeed();
+  private void addRows(FileSink sink) throws IOException {
+    sink.add(OpenFilesTest::read, 1000L * ROWS);
+  }
+
+  private static void read(RowFeed feed) throws IOException {
     for (int n = 0; n < ROWS; n++) {
       feed.add((parser, _) -> parser.cells(List.of("text"), List.of("x".repeat(1000))));
     }
-    feed.flush();
   }
 
   private void take(List<EncodedFile> finished) {

@@ -120,7 +120,7 @@ final class Sample {
       RowFeed feed = series.newFeed();
       reader.accept(feed);
       feed.flush();
-      series.finishFile();
+      series.finish();
     }
     return bytes(files);
   }

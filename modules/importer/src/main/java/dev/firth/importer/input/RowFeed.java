@@ -52,6 +52,11 @@ public final class RowFeed {
     rows.reserve(bytes);
   }
 
+  /** The size of the rows that have not been passed on. */
+  public int bytes() {
+    return rows.bytes();
+  }
+
   public void screenWith(RowParser.Screen screen) {
     this.screen = screen;
     rows.screenWith(screen);
