@@ -8,34 +8,57 @@ from dev_cluster import DevCluster
 from firth._table import Table
 
 STARVED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Any change turns dicts back, whatever they use"
+    strict=True, raises=AssertionError, reason="A rename turns dicts back, whatever they use"
 )
 # On a store that takes 200 ms, a change and a try each take 2 to 3 s.
 TRIES_IN_15_S = 7
 
 
-@pytest.mark.parametrize("changes", [2, pytest.param(TRIES_IN_15_S, marks=STARVED)])
+@pytest.mark.parametrize(
+    ("kind", "changes"),
+    [("add", TRIES_IN_15_S), ("rename", 2), pytest.param("rename", TRIES_IN_15_S, marks=STARVED)],
+)
 def test_a_write_does_not_wait_for_every_change_of_other_columns(
-    cluster: DevCluster, table: str, monkeypatch: pytest.MonkeyPatch, changes: int
+    cluster: DevCluster, table: str, monkeypatch: pytest.MonkeyPatch, kind: str, changes: int
 ) -> None:
-    cluster.firth("table", "create", table, "robot string", "--key=robot", "--buckets=1")
+    cluster.firth("table", "create", table, "robot string, c0 long", "--key=robot", "--buckets=1")
     live = cluster.catalog().load_table(table)
-    added: list[str] = []
+    names: list[str] = []
     look_up = Table.reload_once
 
-    def add_column() -> None:
-        if len(added) < changes:
-            added.append(f"c{len(added)}")
-            live.update_schema().add_column(added[-1], LongType()).commit()
+    def change() -> None:
+        if len(names) < changes:
+            names.append(f"c{len(names) + 1}")
+            with live.update_schema() as update:
+                if kind == "add":
+                    update.add_column(names[-1], LongType())
+                else:
+                    update.rename_column(f"c{len(names) - 1}", names[-1])
 
     def look_up_just_before_a_change(known: Table) -> None:
         look_up(known)
-        add_column()
+        change()
 
     with firth.Client(cluster.url) as client, client.writer(table) as writer:
         writer.write({"robot": "r1"}).result()
         monkeypatch.setattr(Table, "reload_once", look_up_just_before_a_change)
-        add_column()
+        change()
         writer.write({"robot": "r1"}).result()
 
-    assert len(added) < TRIES_IN_15_S
+    assert len(names) < TRIES_IN_15_S
+
+
+def test_dicts_that_still_fit_do_not_overtake_those_that_are_turned_back(
+    cluster: DevCluster, table: str
+) -> None:
+    options = ["--key=robot", "--buckets=1", "--set", "firth.unknown-fields=add"]
+    cluster.firth("table", "create", table, "robot string, n long", *options)
+
+    with firth.Client(cluster.url) as client, client.writer(table) as writer:
+        writer.write({"robot": "r1", "n": 0}).result()
+        cluster.catalog().load_table(table).update_schema().add_column("km", LongType()).commit()
+        writer.write({"robot": "r1", "n": 1, "km": 5})
+        for n in range(2, 10):
+            writer.write({"robot": "r1", "n": n})
+
+    assert cluster.read(table, 10).sort_by("_offset")["n"].to_pylist() == list(range(10))

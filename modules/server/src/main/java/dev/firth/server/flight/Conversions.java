@@ -47,6 +47,9 @@ final class Conversions {
   private final boolean compareOnly;
   private BatchReader reader;
 
+  /** Once a batch is outdated, so are all later ones of its revision, or they would overtake it. */
+  private boolean isOutdated;
+
   Conversions(BatchReader reader, Notes.Meant meant, Intake intake, Inbox inbox, Executor home) {
     this.reader = reader;
     this.madeFor = meant.revision();
@@ -76,9 +79,16 @@ final class Conversions {
    * stream must end before it takes a later batch that is not outdated in the same way.
    */
   void requireNoOvertaking(Notes.Meant next) {
-    if (!isFinal && outdated() != null && (next.revision() != madeFor || next.isFinal())) {
+    if (!isFinal && isOutdated && (next.revision() != madeFor || next.isFinal())) {
       throw earlierWereOutdated();
     }
+  }
+
+  /** The conversions that take over when the stream gives a new schema. */
+  Conversions followedBy(BatchReader nextReader, Notes.Meant meant) {
+    Conversions next = new Conversions(nextReader, meant, intake, inbox, home);
+    next.isOutdated = isOutdated && !isFinal;
+    return next;
   }
 
   void keepDictionary(Data data) {
@@ -105,6 +115,7 @@ final class Conversions {
       Target target, WriteId id, Data data, boolean mayAddColumns) {
     follow(target);
     requireSameHistory();
+    isOutdated = isOutdated || (isBehind() && !meansTheSame(data));
     Target current = target();
     Sent sent = reader.sent(id, data);
     FirthException ifNew = outdated() == null && compareOnly ? Write.unused(id.text()) : outdated();
@@ -163,7 +174,7 @@ final class Conversions {
   private void requireSameHistory() {
     Target target = target();
     if (checksum != 0
-        && outdated() == null
+        && !isBehind()
         && checksum != target.compiled().checksum(target.schema().schemaId())) {
       throw new FirthException(
           isFinal ? ErrorCode.INVALID : ErrorCode.STALE_REVISION,
@@ -172,8 +183,20 @@ final class Conversions {
     }
   }
 
+  private boolean isBehind() {
+    return madeFor != 0 && madeFor < target().revision();
+  }
+
+  /** Typed JSON has fields that were no columns, and how it spells them depends on their types. */
+  private boolean meansTheSame(Data data) {
+    return !isFinal
+        && !compareOnly
+        && !data.isTypedJson()
+        && target().compiled().hasOnlyGainedColumnsSince(checksum);
+  }
+
   private @Nullable FirthException outdated() {
-    return madeFor == 0 || madeFor >= target().revision()
+    return !isOutdated
         ? null
         : new FirthException(
             isFinal ? ErrorCode.INVALID : ErrorCode.CONFLICT,

@@ -166,12 +166,13 @@ final class PutStream extends ServerCall.Listener<byte[]> {
         conversions == null ? intake.targets().fresh(name) : completedFuture(conversions.target()),
         target -> {
           if (meant.is(target.table().ref())) {
+            BatchReader reader = new BatchReader(target, message, caller);
             if (conversions == null) {
               var _ = ended.thenRun(intake.targets().keep(target.table().ref()));
+              conversions = new Conversions(reader, meant, intake, inbox, home);
+            } else {
+              conversions = conversions.followedBy(reader, meant);
             }
-            conversions =
-                new Conversions(
-                    new BatchReader(target, message, caller), meant, intake, inbox, home);
             next();
           } else {
             fail(tableChanged());
