@@ -6,7 +6,6 @@ python -m measure.garbage DIR SECONDS GRACE_SECONDS
 import contextlib
 import os
 import signal
-import subprocess
 import sys
 import threading
 import time
@@ -19,7 +18,7 @@ from pyiceberg.table import Table
 
 import firth
 from dev_cluster import DevCluster, dev_cluster
-from measure.soak_samples import kind, objects, objects_outside_tables
+from measure.soak_samples import kind, objects, objects_outside_tables, store_admin
 from test_garbage import reached
 
 SCHEMA = pa.schema([("robot", pa.string()), ("n", pa.int64())])
@@ -66,13 +65,6 @@ def harm(cluster: DevCluster, client: firth.Client, seconds: float) -> None:
             os.kill(cluster.nodes[-1].pid, signal.SIGKILL)
         with contextlib.suppress(ProcessLookupError), cluster.nodes[number % 2].paused():
             time.sleep(PAUSE_S)
-
-
-def remove_latency(cluster: DevCluster) -> None:
-    store = cluster.store
-    signed = ["--aws-sigv4", f"aws:amz:{store['region']}:s3", "-u", f"admin:{store['secret_key']}"]
-    body = ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-d", '{"min_ms": 0, "max_ms": 0}']
-    subprocess.check_output(["curl", "-sf", *signed, *body, store["endpoint"] + "/_firth/latency"])
 
 
 def most_files(table: Table) -> int:
@@ -127,7 +119,7 @@ def main(directory: Path, seconds: float, grace_s: int) -> None:
             written = [each.result() for each in streams]
 
             print("Most live files:", [most_files(table) for table in tables], flush=True)
-            remove_latency(cluster)
+            store_admin(cluster, "latency", {"min_ms": 0, "max_ms": 0})
             await_clean(cluster, tables, grace_s)
             print("Outside the tables:", objects_outside_tables(cluster), flush=True)
             print("Versions read in full:", sum(threads.map(read_every_version, tables, written)))

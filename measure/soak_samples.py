@@ -30,6 +30,21 @@ def memory(pid: int) -> dict[str, int]:
     return {"pid": pid, "rss_mb": int(resident) >> 10, "heap_mb": int(classes.split()[-1]) >> 20}
 
 
+def cpu_seconds(pid: int) -> int:
+    return int(subprocess.check_output(["ps", "-o", "cputimes=", "-p", str(pid)]))
+
+
+def store_admin(cluster: DevCluster, path: str, body: object = None) -> Any:
+    """Calls the stand-in store's own API, which docs/stand-in-store.md describes."""
+    store = cluster.store
+    command = ["curl", "-sf", "--aws-sigv4", f"aws:amz:{store['region']}:s3"]
+    command += ["-u", f"admin:{store['secret_key']}"]
+    command += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+    command += [] if body is None else ["-d", json.dumps(body)]
+    answer = subprocess.check_output([*command, f"{store['endpoint']}/_firth/{path}"])
+    return json.loads(answer or "null")
+
+
 def objects(cluster: DevCluster, folder: str) -> list[str]:
     found = cluster.filesystem().get_file_info(
         FileSelector(folder.removeprefix("s3://"), recursive=True, allow_not_found=True)
@@ -71,6 +86,8 @@ def sample(cluster: DevCluster) -> dict[str, Any]:
     return {
         "time": time.strftime("%H:%M:%S"),
         "nodes": {node.name: memory(node.pid) for node in cluster.nodes},
+        "cpu_s": {node.pid: cpu_seconds(node.pid) for node in cluster.nodes},
+        "requests": store_admin(cluster, "counts")["requests"],
         "objects": objects_outside_tables(cluster),
         "tables": {t.name()[-1]: shape(cluster, t) for t in sampled(cluster, TABLES_SAMPLED)},
     }

@@ -87,12 +87,14 @@ class DevCluster:
         return done
 
     @contextlib.contextmanager
-    def serving(self, name: str, port: int, kafka: str = "") -> Iterator[None]:
+    def serving(
+        self, name: str, port: int, kafka: str = "", settings: Mapping[str, str] | None = None
+    ) -> Iterator[None]:
         """Runs `firth serve` on this store, in the place of any node of that name."""
         store = ["--store", f"s3://{self.store['bucket']}", "--region", self.store["region"]]
         command = [FIRTH, "serve", *store, "--name", name, "--port", str(port), "--memory", "1g"]
         command += ["--kafka-port", kafka.rpartition(":")[2]] if kafka else []
-        environment = clean_environment() | self.environment()
+        environment = {**clean_environment(), **self.environment(), **(settings or {})}
         with (
             (self.directory / "logs" / f"{name}.log").open("a") as log,
             subprocess.Popen(command, env=environment, stdout=log, stderr=log) as process,

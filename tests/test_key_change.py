@@ -31,17 +31,42 @@ def issue_certificate(folder: Path) -> str:
     return (folder / "node.pem").read_text()
 
 
+def secure_settings(folder: Path) -> dict[str, str]:
+    """Makes a certificate and the key `old`, and gives the nodes' settings for them."""
+    keys = folder / "keys"
+    keys.mkdir()
+    (keys / "old.secret").write_text("the secret that this cluster starts with")
+    issue_certificate(folder)
+    files = {
+        "TLS_CERT": "node.pem",
+        "TLS_KEY": "node.key",
+        "TLS_CA": "ca.pem",
+        "TOKEN_KEYS": "keys",
+    }
+    return {f"FIRTH_{name}": str(folder / file) for name, file in files.items()}
+
+
 class Fleet:
     """Writers that use whichever token is current."""
 
-    def __init__(self, cluster: DevCluster, token: str) -> None:
+    def __init__(self, cluster: DevCluster, resends: bool = True) -> None:
         self.cluster = cluster
-        self.token = token
+        self.resends = resends
+        self.token = self.mint("old", "fleet")
         self.authority = str(cluster.directory / "ca.pem")
         self.stopping = threading.Event()
         self.ids = itertools.count()
         self.acknowledged: list[str] = []
         self.last_token: dict[str, str] = {}
+
+    def mint(self, kid: str, subject: str) -> str:
+        key = [f"--token-keys={self.cluster.directory / 'keys'}", "--kid", kid]
+        grant = ["--scope", "admin", "--tables", "*", "--subject", subject]
+        return self.cluster.firth("token", *key, *grant).stdout.strip()
+
+    def command(self, *arguments: str) -> str:
+        access = ["--tls-ca", self.authority, "--token", self.token]
+        return self.cluster.firth(*arguments, *access).stdout
 
     def client(self) -> firth.Client:
         return firth.Client(self.cluster.url, token=lambda: self.token, tls_ca=self.authority)
@@ -56,8 +81,8 @@ class Fleet:
         }
         trust = ssl.create_default_context(cafile=self.authority)
         connection = http.client.HTTPSConnection(node.http.removeprefix("https://"), context=trust)
-        status = 503
-        while status == 503:
+        status = 0
+        while not status or (status == 503 and self.resends):
             connection.request("POST", f"/api/tables/{TABLE}/writes", json.dumps(ROWS), headers)
             status = connection.getresponse().status
             connection.close()
@@ -89,30 +114,12 @@ class Fleet:
 
 def test_no_good_write_is_refused_while_keys_change_and_a_token_is_revoked(tmp_path: Path) -> None:
     keys = tmp_path / "keys"
-    keys.mkdir()
-    (keys / "old.secret").write_text("the secret that this cluster starts with")
-    issue_certificate(tmp_path)
-    files = {
-        "TLS_CERT": "node.pem",
-        "TLS_KEY": "node.key",
-        "TLS_CA": "ca.pem",
-        "TOKEN_KEYS": "keys",
-    }
-    settings = {f"FIRTH_{name}": str(tmp_path / file) for name, file in files.items()}
-
     with (
-        dev_cluster(tmp_path, nodes=3, environment=settings) as cluster,
+        dev_cluster(tmp_path, nodes=3, environment=secure_settings(tmp_path)) as cluster,
         ThreadPoolExecutor(4) as pool,
     ):
-
-        def mint(kid: str, subject: str) -> str:
-            grant = ["--scope", "admin", "--tables", "*", "--subject", subject]
-            return cluster.firth(
-                "token", f"--token-keys={keys}", "--kid", kid, *grant
-            ).stdout.strip()
-
-        old = mint("old", "fleet")
-        fleet = Fleet(cluster, old)
+        fleet = Fleet(cluster)
+        old = fleet.token
         fleet.client().create_table(
             TABLE,
             pa.schema([pa.field("robot", pa.string(), nullable=False)]),
@@ -125,18 +132,17 @@ def test_no_good_write_is_refused_while_keys_change_and_a_token_is_revoked(tmp_p
         try:
             (keys / "new.secret").write_text("the secret that takes the first one's place")
             renewed = issue_certificate(tmp_path)
-            new, stolen = mint("new", "fleet"), mint("new", "thief")
+            new, stolen = fleet.mint("new", "fleet"), fleet.mint("new", "thief")
             fleet.await_status(stolen, 200)
             fleet.token = new
-            access = ["--tls-ca", fleet.authority, "--token", new]
 
-            assert "thief" in cluster.firth("revoke", "subject", "thief", *access).stdout
+            assert "thief" in fleet.command("revoke", "subject", "thief")
             fleet.await_status(stolen, 401)
 
             eventually(lambda: list(fleet.last_token.values()) == [new] * 3 or None, "new tokens")
             (keys / "old.secret").unlink()
             fleet.await_status(old, 401)
-            assert "50000000" in cluster.firth("limit", "namespace", "*", "50MB/s", *access).stdout
+            assert "50000000" in fleet.command("limit", "namespace", "*", "50MB/s")
             goal = len(fleet.acknowledged) + 200
             eventually(lambda: len(fleet.acknowledged) > goal or None, "more writes")
         finally:
@@ -146,7 +152,7 @@ def test_no_good_write_is_refused_while_keys_change_and_a_token_is_revoked(tmp_p
         assert [post.result() for post in posts] == [{200}] * 3
 
         def is_whole() -> bool | None:
-            shown = cluster.firth("table", "show", TABLE, "--json", *access).stdout
+            shown = fleet.command("table", "show", TABLE, "--json")
             return json.loads(shown)["rows"] == len(fleet.acknowledged) * len(ROWS) or None
 
         eventually(is_whole, "every row, once")

@@ -1,6 +1,10 @@
 """Spooling programs are killed, and their files harmed, while their network comes and goes.
 
 The long form is `SPOOL_KILLS=300 pytest -s tests/test_spool_faults.py`. It also stops the nodes.
+To have hours pass while the programs are offline, for them and for the cluster, first run:
+
+    cc -shared -fPIC -o /tmp/clock.so tests/spool/shifted_clock.c && head -c8 /dev/zero >/tmp/shift
+    export LD_PRELOAD=/tmp/clock.so CLOCK_SHIFT_FILE=/tmp/shift
 """
 
 import contextlib
@@ -25,6 +29,7 @@ IS_LONG = "SPOOL_KILLS" in os.environ
 SCHEMA = pa.schema([("robot", pa.string()), ("seq", pa.int64()), ("frame", pa.binary())])
 NUMBERS_PER_RUN = 1_000_000
 HEADER_BYTES = 16
+OFFLINE_S = 3 * 3600
 
 
 class Disk:
@@ -102,6 +107,15 @@ class Disk:
         return next(filter(None, (self.confirmed.get(i.decode("latin-1")) for i in ids)), None)
 
 
+def advance_clocks(seconds: int) -> None:
+    """The kernel's clock stays, so every file then looks that much older."""
+    if name := os.environ.get("CLOCK_SHIFT_FILE"):
+        with open(name, "r+b") as file:
+            shift = int.from_bytes(file.read(), sys.byteorder) + seconds
+            file.seek(0)
+            file.write(shift.to_bytes(8, sys.byteorder))
+
+
 def robot_command(language: str, classes: Path) -> list[str]:
     if language == "python":
         return [sys.executable, str(ROOT / "tests/spool/robot.py")]
@@ -156,6 +170,11 @@ def test_each_confirmed_row_arrives_once_and_in_order(
             for seq, write_id in map(str.split, robot.stdout or ()):
                 disk.confirmed[write_id] = int(seq)
 
+    def stay_offline(run: int) -> None:
+        """In the long form, leaves the backlog of a write each second."""
+        run_and_kill(run, offline, OFFLINE_S if IS_LONG else 200, 0, outage=False)
+        advance_clocks(OFFLINE_S)
+
     with socket.socket() as deaf, (tmp_path / "robots.log").open("w") as log:
         deaf.bind(("127.0.0.1", 0))
         offline = f"http://127.0.0.1:{deaf.getsockname()[1]}"
@@ -163,12 +182,14 @@ def test_each_confirmed_row_arrives_once_and_in_order(
         draw.shuffle(harms)
         for run in range(KILLS):
             url = offline if run % 5 in (0, 3) else cluster.url
-            run_and_kill(run, url, draw.randint(1, 300), 4, outage=IS_LONG and run % 20 == 1)
+            if run % 100 == 50:
+                stay_offline(run)
+            else:
+                run_and_kill(run, url, draw.randint(1, 300), 4, outage=IS_LONG and run % 20 == 1)
             harms[run % len(harms)]()
             if run % 3 == 0:
                 disk.take_copy()
-        # In the long form, three hours of a write each second.
-        run_and_kill(KILLS, offline, 10_800 if IS_LONG else 200, 0, outage=False)
+        stay_offline(KILLS)
         last = (KILLS + 1) * NUMBERS_PER_RUN * 97 + 1
         # Its status is 1, to tell of the writes that it sets aside.
         arguments = [cluster.url, table, str(tmp_path), str(last), "1", "0"]
