@@ -342,6 +342,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [One table's collector deleted files that another had added](bugs/borrowed-files-deleted.md)
 - [A step of a node's clock cut the grace period short](bugs/clock-step-cut-grace.md)
 - [An erasure left a partition's value on the store](bugs/erase-left-partition-values.md)
+- [An erasure waited ten minutes for a segment that landed twice](bugs/erasure-waited-for-a-late-segment.md)
 - [A folder's marker stopped upkeep and listings](bugs/folder-markers-stopped-upkeep.md)
 - [An engine's search for orphans would delete the checksums of its files](bugs/orphan-search-took-checksums.md)
 - [Spark's search for orphans deleted statistics that were in use](bugs/statistics-taken-for-orphans.md)
@@ -503,6 +504,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A repeated `write` of a list of readers won its part with no rows](bugs/import-list-of-readers.md)
 - [Listing imports ended a node](bugs/import-listing-out-of-memory.md)
 - [Reports of many small files timed out](bugs/import-many-small-files-time-out.md)
+- [A partitioned import made a file for each input and partition](bugs/import-file-for-each-input.md)
 - [An import whose outcome was lost committed again](bugs/import-missing-outcome.md)
 - [Two folder markers that were missed](bugs/import-nested-folder-markers.md)
 - [Imports took a map with one nested key twice](bugs/import-nested-key-twice.md)

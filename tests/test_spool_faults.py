@@ -1,6 +1,7 @@
 """Spooling programs are killed, and their files harmed, while their network comes and goes.
 
 The long form is `SPOOL_KILLS=300 pytest -s tests/test_spool_faults.py`. It also stops the nodes.
+With SPOOL_ONLY_POWER_CUTS=1, no confirmed write is destroyed, so every one must arrive.
 To have hours pass while the programs are offline, for them and for the cluster, first run:
 
     cc -shared -fPIC -o /tmp/clock.so tests/spool/shifted_clock.c && head -c8 /dev/zero >/tmp/shift
@@ -46,6 +47,8 @@ class Disk:
     def harms(self) -> list[Callable[[], None]]:
         power_cuts = [self.lose_unconfirmed_tail, self.tear, self.undelete, self.spoil_cursor]
         worse = [self.lose_confirmed_tail, self.restore_copy, self.lose_all]
+        if "SPOOL_ONLY_POWER_CUTS" in os.environ:
+            return power_cuts
         return power_cuts * (8 if IS_LONG else 1) + worse
 
     def take_copy(self) -> None:
