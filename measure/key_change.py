@@ -57,7 +57,8 @@ def main(directory: Path, changes: int) -> None:
         command = [java, "-cp", f"{ROOT}/.tools/lib/*", f"{ROOT}/measure/KeyChangeWriter.java"]
         command += [cluster.url, TABLE, str(directory)]
         writer = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-        assert writer.stdout and writer.stdout.readline() == "started\n"
+        assert writer.stdout
+        assert writer.stdout.readline() == "started\n"
         nodes = cluster.nodes * HTTP_WRITERS_PER_NODE
         posts = [pool.submit(fleet.post_until_stopped, node) for node in nodes]
         stream = pool.submit(fleet.stream_until_stopped)
@@ -74,7 +75,8 @@ def main(directory: Path, changes: int) -> None:
         streamed = fleet.acknowledged.count("streamed")
         print(f"HTTP: {len(fleet.acknowledged) - streamed} writes, with the statuses {statuses}")
         print(f"Python: {streamed} writes. Java: {int(java_rows) // len(ROWS)}. Rows: {rows}")
-        assert statuses == {200} and rows == len(fleet.acknowledged) * len(ROWS) + int(java_rows)
+        assert statuses == {200}
+        assert rows == len(fleet.acknowledged) * len(ROWS) + int(java_rows)
 
 
 if __name__ == "__main__":

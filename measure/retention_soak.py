@@ -25,7 +25,7 @@ import numpy as np
 import pyarrow as pa
 
 import firth
-from dev_cluster import DevCluster, dev_cluster
+from dev_cluster import DevCluster, await_exit, dev_cluster
 from measure.soak_samples import sample, store_admin
 
 TIME = pa.timestamp("us", "UTC")
@@ -148,7 +148,8 @@ def inflict(cluster: DevCluster, number: int, processes: ExitStack) -> None:
         with node.paused():
             time.sleep(20)
     elif fault in ("kill", "restart"):
-        _ = os.kill(node.pid, signal.SIGKILL) if fault == "kill" else node.stop()
+        os.kill(node.pid, signal.SIGKILL if fault == "kill" else signal.SIGTERM)
+        await_exit(node.pid)
         time.sleep(10)
         port, settings = int(node.http.rpartition(":")[2]), {"AWS_ACCESS_KEY_ID": node.name}
         processes.enter_context(cluster.serving(node.name, port, settings=SETTINGS | settings))
