@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.firth.kafka.KafkaListener;
 import dev.firth.node.NodeSettings;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.server.NodeServer;
 import dev.firth.server.ServerSettings;
 import dev.firth.server.net.Connections;
@@ -46,14 +47,8 @@ final class ServeCommand implements Callable<Integer> {
 
   private static final long MIN_MEMORY = 768L << 20;
 
-  /** As MaxRAMPercentage in bin/jvm.options. The budgets below are shares of that heap. */
+  /** As MaxRAMPercentage in bin/jvm.options. {@link MemoryUse} divides that heap. */
   private static final int HEAP_PERCENT = 40;
-
-  private static final int BUFFER_PERCENT = 45;
-  private static final int ID_PERCENT = 15;
-  private static final int TABLE_PERCENT = 25;
-  private static final int BODY_PERCENT = 20;
-  private static final int CONNECTION_PERCENT = 20;
 
   @Option(
       names = "--store",
@@ -135,8 +130,8 @@ final class ServeCommand implements Callable<Integer> {
   }
 
   private ServerSettings settings() throws IOException {
-    long onePercent = Math.min(memory / 100 * HEAP_PERCENT, Runtime.getRuntime().maxMemory()) / 100;
-    if (onePercent * 100 < MIN_MEMORY / 100 * (HEAP_PERCENT - 1)) {
+    long heap = Math.min(memory / 100 * HEAP_PERCENT, Runtime.getRuntime().maxMemory());
+    if (heap < MIN_MEMORY / 100 * (HEAP_PERCENT - 1)) {
       throw new IllegalArgumentException("A node needs at least 768m of memory");
     }
     String url = listen.url();
@@ -146,17 +141,17 @@ final class ServeCommand implements Callable<Integer> {
             url,
             listen.flightUrl(),
             listen.kafkaAddress(),
-            onePercent * BUFFER_PERCENT,
-            onePercent * ID_PERCENT,
-            onePercent * TABLE_PERCENT,
+            MemoryUse.ROWS.limit(heap),
+            MemoryUse.WRITE_IDS.limit(heap),
+            MemoryUse.TABLES.limit(heap),
             readerConfig(),
             grace.toMillis());
     return new ServerSettings(
         node,
         listen.http(),
         listen.flight(),
-        onePercent * BODY_PERCENT,
-        Connections.Limits.within(onePercent * CONNECTION_PERCENT, mostOpenFiles()),
+        MemoryUse.REQUESTS.limit(heap),
+        Connections.Limits.within(MemoryUse.CONNECTIONS.limit(heap), mostOpenFiles()),
         listen.tls(),
         secret.tokens(),
         listen.runOpen);

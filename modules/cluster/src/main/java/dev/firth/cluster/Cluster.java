@@ -24,6 +24,7 @@ import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Histogram;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.runtime.Peers;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
@@ -116,6 +117,7 @@ public final class Cluster implements Writes, Owners {
     this.streams = tables.streams();
     this.known =
         new KnownTables(streams, world.loop()::nowMs, settings.schemaBytes(), this::dropped);
+    world.loop().heap().watch(MemoryUse.SCHEMAS, known::schemaBytes);
     this.lastHeartbeat = new LastHeartbeat(world.loop(), world.storage());
     this.pastLives = new PastLives(world.loop(), world.storage());
     this.stalls = new StallMeter(world.loop());

@@ -43,6 +43,10 @@ public final class KnownTables {
     this.refreshes = new SharedReads<>(streams::load);
   }
 
+  long schemaBytes() {
+    return room.used();
+  }
+
   void listen(Consumer<StreamTable> listener) {
     listeners.add(listener);
   }

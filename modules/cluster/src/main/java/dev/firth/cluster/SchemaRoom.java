@@ -50,6 +50,10 @@ final class SchemaRoom {
     used += bytes;
   }
 
+  long used() {
+    return used;
+  }
+
   void release(KnownTable table) {
     used -= held.remove(table) instanceof Long bytes ? bytes : 0;
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.store.Storage;
 import dev.firth.wire.TableRef;
 import java.io.ByteArrayOutputStream;
@@ -72,6 +73,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
     this.storage = storage;
     this.incarnation = incarnation;
     this.memory = new Memory(budgetBytes);
+    loop.heap().watch(MemoryUse.WRITE_IDS, memory::used);
     this.reader = new PackReader(loop, storage, budgetBytes / 4);
     this.digestReader = new DigestReader(loop, reader, budgetBytes / 16);
     this.idPolicy = new MergePolicy(memory.roundBytes() / 32, ID_FAN_IN);

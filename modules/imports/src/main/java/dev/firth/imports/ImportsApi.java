@@ -14,6 +14,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.runtime.api.Access.Scope;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.runtime.api.ApiRequest;
@@ -51,7 +52,8 @@ final class ImportsApi implements ApiHandler {
   private final Listing listing;
 
   /** The bodies of waiting reports may take about half of a node's room for all bodies. */
-  private final Gate waitingReports = new Gate(Runtime.getRuntime().maxMemory() / 10);
+  private final Gate waitingReports =
+      new Gate(MemoryUse.REQUESTS.limit(Runtime.getRuntime().maxMemory()) / 2);
 
   ImportsApi(
       Loop loop,

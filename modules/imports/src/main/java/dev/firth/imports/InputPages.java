@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
+import dev.firth.runtime.HeapBudget;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
 import dev.firth.wire.ErrorCode;
@@ -18,6 +20,9 @@ final class InputPages {
   private static final String INPUTS = "imports/inputs/";
   private static final long BYTES_AT_ONCE = 32 << 20;
 
+  /** About what a page takes while its tree of JSON is in memory. */
+  private static final long PARSED_BYTES_PER_BYTE = 6;
+
   private final Loop loop;
   private final Storage storage;
 
@@ -29,6 +34,7 @@ final class InputPages {
   InputPages(Loop loop, Storage storage) {
     this.loop = loop;
     this.storage = storage;
+    loop.heap().watch(MemoryUse.CALLS, () -> bytesInFlight);
   }
 
   /** Answers with the page's name. That is its digest, so storing it again changes nothing. */
@@ -84,7 +90,15 @@ final class InputPages {
                         new FirthException(
                             ErrorCode.INVALID, "There is no page of inputs named " + name)))
         .thenCompose(blob -> verified(name, blob.bytes(), isPage(name)))
-        .thenCompose(page -> loop.serve(() -> scan.add(page)));
+        .thenCompose(page -> parse(scan, page));
+  }
+
+  /** The page was parsed when it came, so it takes no more than a call may. */
+  private CompletableFuture<InputScan> parse(InputScan scan, byte[] page) {
+    HeapBudget heap = loop.heap();
+    long bytes =
+        Math.min(PARSED_BYTES_PER_BYTE * page.length, MemoryUse.CALLS.limit(heap.heapBytes()));
+    return heap.runWhenRoom(loop, MemoryUse.CALLS, bytes, () -> loop.serve(() -> scan.add(page)));
   }
 
   /** A read that finds no room is refused, since it would keep others waiting behind it. */

@@ -9,7 +9,9 @@ import dev.firth.imports.footer.Misfit;
 import dev.firth.imports.footer.PageCheck;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
+import dev.firth.runtime.HeapBudget;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.store.Blob;
 import dev.firth.store.Storage;
 import dev.firth.wire.ErrorCode;
@@ -17,6 +19,7 @@ import dev.firth.wire.FirthException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 
@@ -55,16 +58,14 @@ final class Inspector {
 
   private final long heapBytes;
   private final long maxColumns;
+  private final HeapBudget.Claim entries;
   private long heldColumns;
 
-  /**
-   * The entries of reports that are being checked may take a sixth of the heap between them, and
-   * their footers an eighth.
-   */
   Inspector(Loop loop, Storage storage, long heapBytes) {
     this.heapBytes = heapBytes;
-    this.maxColumns = heapBytes / 6 / COLUMN_BYTES;
-    this.parsedFooters = new Gate(heapBytes / 8);
+    this.maxColumns = MemoryUse.IMPORT_ENTRIES.limit(heapBytes) / COLUMN_BYTES;
+    this.parsedFooters = new Gate(MemoryUse.IMPORT_CHECKS.limit(heapBytes));
+    this.entries = loop.heap().open(MemoryUse.IMPORT_ENTRIES);
     this.loop = loop;
     this.storage = storage;
   }
@@ -116,6 +117,7 @@ final class Inspector {
       int more = freed ? 0 : file.file().valueCounts().size();
       columns += more;
       heldColumns += more;
+      entries.force(heldColumns * COLUMN_BYTES);
       if (columns > maxColumns) {
         throw new FirthException(
             ErrorCode.TOO_LARGE,
@@ -131,6 +133,7 @@ final class Inspector {
     void free() {
       freed = true;
       heldColumns -= columns;
+      entries.force(heldColumns * COLUMN_BYTES);
     }
   }
 
@@ -149,7 +152,7 @@ final class Inspector {
         .thenCompose(
             first -> {
               int needed = Footers.tailBytes(first.bytes(), first.objectSize());
-              return parsedFooters.run(
+              return withFooterRoom(
                   (long) needed * PARSED_BYTES_PER_BYTE,
                   () ->
                       reread(key, needed, first)
@@ -166,6 +169,11 @@ final class Inspector {
             });
   }
 
+  private <T> CompletableFuture<T> withFooterRoom(long bytes, Supplier<CompletableFuture<T>> work) {
+    return parsedFooters.run(
+        bytes, () -> loop.heap().runWhenRoom(loop, MemoryUse.IMPORT_CHECKS, bytes, work));
+  }
+
   /** One window of a file is read at a time, so that a false claim ends the reading. */
   private CompletableFuture<Checked> checkPages(
       String key, String etag, FileCheck.Entry entry, Report report) {
@@ -177,7 +185,14 @@ final class Inspector {
             heapBytes);
     return (check.isDone()
             ? Futures.done()
-            : openFiles.run(check.length(), () -> readOn(key, etag, check)))
+            : openFiles.run(
+                check.length(),
+                () ->
+                    loop.heap()
+                        .count(
+                            MemoryUse.IMPORT_CHECKS,
+                            2L * check.length(),
+                            readOn(key, etag, check))))
         .thenApply(_ -> checked(entry, etag));
   }
 

@@ -80,7 +80,7 @@ final class Reports {
     this.tables = tables;
     Storage paced = storage.at(Priority.IMPORT);
     this.copier = new Copier(loop, paced);
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    long heapBytes = loop.heap().heapBytes();
     this.ofFooters = new Inspector(loop, paced, heapBytes);
     this.ofPages = new Inspector(loop, paced, heapBytes);
   }

@@ -12,6 +12,7 @@ import dev.firth.kafka.net.KafkaPort;
 import dev.firth.kafka.produce.CreateTopicsApi;
 import dev.firth.kafka.produce.ProduceApi;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.server.Listener;
 import dev.firth.server.NodeServices;
 import dev.firth.server.net.BodyBudget;
@@ -24,7 +25,12 @@ import java.util.List;
 public record KafkaListener(InetSocketAddress address) implements Listener {
   @Override
   public void listen(NodeServices services) throws IOException {
-    BodyBudget answers = new BodyBudget(services.bodies().limit(), services.loop()::nowMs);
+    BodyBudget answers =
+        new BodyBudget(
+            MemoryUse.KAFKA_ANSWERS.of(services.bodies().limit()),
+            services.loop()::nowMs,
+            services.loop().heap(),
+            MemoryUse.KAFKA_ANSWERS);
     List<Api<?>> apis = Futures.callOn(services.loop(), () -> apis(services, answers)).join();
     new KafkaPort(services, apis, answers).listen(address);
   }

@@ -16,6 +16,7 @@ import dev.firth.runtime.ClockedLoop;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Histogram;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Priority;
@@ -65,7 +66,7 @@ public final class Node {
                 settings.kafka(),
                 settings.bufferBytes(),
                 settings.idBytes(),
-                settings.tableBytes(),
+                MemoryUse.SCHEMAS.of(settings.tableBytes()),
                 settings.graceMs()),
             owners ->
                 new Tables(

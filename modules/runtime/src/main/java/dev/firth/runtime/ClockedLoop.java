@@ -79,4 +79,9 @@ public final class ClockedLoop implements Loop {
   public double utilization() {
     return loop.utilization();
   }
+
+  @Override
+  public HeapBudget heap() {
+    return loop.heap();
+  }
 }

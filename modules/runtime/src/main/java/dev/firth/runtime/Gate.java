@@ -21,6 +21,10 @@ public final class Gate {
     return limit;
   }
 
+  public long used() {
+    return used;
+  }
+
   public void setLimit(long limit) {
     this.limit = limit;
     admit();

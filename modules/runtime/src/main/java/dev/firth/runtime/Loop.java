@@ -86,6 +86,11 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /** The budget of the process's heap. Where many nodes share a process, nothing is added up. */
+  default HeapBudget heap() {
+    return new HeapBudget(Runtime.getRuntime().maxMemory(), this::nowMs);
+  }
+
   default CompletableFuture<Void> sleep(long delayMs) {
     CompletableFuture<Void> done = new CompletableFuture<>();
     schedule(delayMs, () -> done.complete(null));

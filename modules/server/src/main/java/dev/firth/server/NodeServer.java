@@ -7,6 +7,7 @@ import dev.firth.node.Environment;
 import dev.firth.node.Node;
 import dev.firth.node.Rehearsal;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.server.api.AccessApi;
 import dev.firth.server.api.Notice;
 import dev.firth.server.api.Routes;
@@ -193,8 +194,11 @@ public final class NodeServer implements AutoCloseable {
   private void listen(
       Node served, Acquaintances acquaintances, @Nullable SharedRules rules, List<Listener> more)
       throws IOException {
-    BodyBudget bodies = new BodyBudget(settings.bodyBytes(), loop::nowMs);
+    BodyBudget bodies =
+        new BodyBudget(settings.bodyBytes(), loop::nowMs, loop.heap(), MemoryUse.REQUESTS);
     Connections connections = new Connections(settings.connections(), loop::nowMs);
+    loop.heap().watch(MemoryUse.CONNECTIONS, connections::bytes);
+    loop.heap().watch(MemoryUse.TOKENS, gate::cachedBytes);
     Intake intake =
         onLoop(() -> new Intake(loop, served.writes(), served::catalog, threads.parsers(), bodies));
     Metrics metrics = new Metrics(loop, served, settings, intake, connections, storeMeter);

@@ -1,6 +1,7 @@
 package dev.firth.tables;
 
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.runtime.Peers;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.store.Storage;
@@ -85,7 +86,13 @@ public final class Tables {
     files = new Rewrites(context, commits);
     streams = new Streams(context, commits, pauses, new RowSearch(loop, storage, files));
     imports = new ImportHeads(context, commits);
-    replay = new Replay(loop, storage, heads, Math.max(memoryBytes, LEAST_REPLAY_BYTES), graceMs);
+    replay =
+        new Replay(
+            loop,
+            storage,
+            heads,
+            Math.max(MemoryUse.FOLLOWED_FILES.of(memoryBytes), LEAST_REPLAY_BYTES),
+            graceMs);
     damageNews = new DamageNews(context, peers);
     collector = new Collector(context, commits, thinner, mender, graceMs);
   }

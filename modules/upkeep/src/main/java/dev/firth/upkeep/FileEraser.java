@@ -3,6 +3,7 @@ package dev.firth.upkeep;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Gate;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.store.Listed;
 import dev.firth.tables.Definition;
 import dev.firth.tables.TableFiles.LiveFile;
@@ -47,8 +48,10 @@ final class FileEraser {
   FileEraser(Context context, Merger merger) {
     this.context = context;
     this.merger = merger;
-    long readBytes = Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 12);
+    long readBytes = Math.min(1 << 30, MemoryUse.ERASURES.limit(context.loop().heap().heapBytes()));
     this.source = new ParquetObject.Source(context, new MergeReads(context), new Gate(readBytes));
+    // The reader copies what it has fetched.
+    context.loop().heap().watch(MemoryUse.ERASURES, () -> 2 * source.memory().used());
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.firth.rows.parquet.Merge;
 import dev.firth.rows.parquet.StoredFile;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.tables.DataKey;
 import dev.firth.tables.Definition;
 import dev.firth.tables.TableFiles;
@@ -41,7 +42,8 @@ final class Merger {
    * Merged files wait for their upload in direct memory, of which a node has as much as of heap.
    * They may take this much of it, so a node of under 2 GB makes smaller ones.
    */
-  private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 6;
+  private static final long MEMORY_BYTES =
+      MemoryUse.MERGED_FILES.limit(Runtime.getRuntime().maxMemory());
 
   /** A merge of many inputs that reads little ahead needs a request for each row group. */
   private static final long AHEAD_BYTES = Math.clamp(MEMORY_BYTES / 4, Merge.AHEAD_BYTES, 64 << 20);
@@ -100,12 +102,13 @@ final class Merger {
   private final ByteBufAllocator allocator;
   private final Gate memory = new Gate(MEMORY_BYTES);
   private final Gate surveyed = new Gate(2 * Slice.FILES);
-  private final Gate decoding = new Gate(MEMORY_BYTES);
+  private final Gate decoding;
   private final MergeReads reads;
 
   Merger(Context context, ByteBufAllocator allocator) {
     this.context = context;
     this.allocator = allocator;
+    this.decoding = new Gate(MemoryUse.MERGES.limit(context.loop().heap().heapBytes()));
     this.reads = new MergeReads(context);
   }
 
@@ -215,7 +218,17 @@ final class Merger {
 
   private CompletableFuture<Optional<EncodedFile>> merge(Job job, Batch batch) {
     long heapBytes = batch.decodedBytes + Math.min(batch.storedBytes, AHEAD_BYTES);
-    return decoding.run(heapBytes, () -> merge(job.table, batch.inputs));
+    return decoding.run(
+        heapBytes,
+        () ->
+            context
+                .loop()
+                .heap()
+                .runWhenRoom(
+                    context.loop(),
+                    MemoryUse.MERGES,
+                    heapBytes,
+                    () -> merge(job.table, batch.inputs)));
   }
 
   /** Answers with nothing if an input is damaged, and fails if the store does. */

@@ -6,6 +6,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.log.Section;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.tables.Flush;
 import dev.firth.tables.StreamTable;
 import java.util.List;
@@ -137,8 +138,13 @@ final class JobUploads {
   private CompletableFuture<Uploading> encodeAndUpload(FlushJob job) {
     StreamTable current = table.current();
     List<Section> sections = List.copyOf(job.sections);
-    return writer
-        .encode(current.layout(), () -> sections.stream().flatMap(s -> s.rows().stream()).toList())
+    var encoding =
+        writer.encode(
+            current.layout(), () -> sections.stream().flatMap(s -> s.rows().stream()).toList());
+    return context
+        .loop()
+        .heap()
+        .count(MemoryUse.FLUSHES, job.bytes, encoding)
         .thenCompose(
             encoded -> {
               job.encodedMs = context.loop().nowMs();

@@ -13,6 +13,7 @@ import dev.firth.cluster.membership.Health;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.tables.Flush;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -63,7 +64,8 @@ public final class SharedFlushes {
     this.context = context;
     this.backlog = backlog;
     this.account = backlog.openAccount();
-    this.rewriting = new Gate(context.bufferBytes() / 8);
+    this.rewriting = new Gate(MemoryUse.REWRITES.of(context.bufferBytes()));
+    context.loop().heap().watch(MemoryUse.REWRITES, rewriting::used);
   }
 
   /** Starts to answer other nodes, and to ask them. */

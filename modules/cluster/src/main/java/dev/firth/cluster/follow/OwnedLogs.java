@@ -13,6 +13,7 @@ import dev.firth.cluster.recovery.SilentLogs;
 import dev.firth.rows.LoggedRows;
 import dev.firth.rows.RowRuns;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.tables.BucketPage;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -59,7 +60,8 @@ final class OwnedLogs implements Owner {
     this.directory = directory;
     this.sealedLogs = sealedLogs;
     this.replayStart = replayStart;
-    this.cache = new RowCache(context.bufferBytes() / 8);
+    this.cache = new RowCache(MemoryUse.FOLLOWED_ROWS.of(context.bufferBytes()));
+    context.loop().heap().watch(MemoryUse.FOLLOWED_ROWS, cache::used);
     context.life().onEnd(_ -> List.copyOf(followed.values()).forEach(FollowedTable::close));
   }
 

@@ -30,6 +30,10 @@ final class RowCache {
     this.loading = new Gate(limit / 4);
   }
 
+  long used() {
+    return bytes + copying.used() + loading.used();
+  }
+
   /** The newest part stays however large it is, or nobody could read it. */
   void put(FollowedPart part, FollowedPart.Rows rows, long nowMs) {
     evict(part);

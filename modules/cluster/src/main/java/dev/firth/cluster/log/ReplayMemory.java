@@ -1,6 +1,7 @@
 package dev.firth.cluster.log;
 
 import dev.firth.runtime.Gate;
+import dev.firth.runtime.MemoryUse;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,11 @@ public final class ReplayMemory {
   /** Takes its limits as parts of the node's memory for rows. */
   public ReplayMemory(long bufferBytes) {
     this.reading = new Gate(Math.max(bufferBytes / 4, LEAST_READING_BYTES));
-    this.cacheLimit = bufferBytes / 3;
+    this.cacheLimit = MemoryUse.DEAD_LOGS.of(bufferBytes);
+  }
+
+  public long used() {
+    return reading.used() + cachedBytes;
   }
 
   /** Empties every cache, as no log is being read. */

@@ -16,6 +16,7 @@ import dev.firth.cluster.membership.Watch;
 import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.runtime.Timing;
 import dev.firth.store.Stored;
 import java.util.LinkedHashMap;
@@ -48,15 +49,9 @@ public final class Heir {
     this.roster = roster;
     this.health = health;
     Rescue rescue = new Rescue(context, shared);
-    this.tools =
-        new Takeover.Tools(
-            context,
-            health,
-            directory,
-            rescue,
-            ids,
-            bundles,
-            new ReplayMemory(context.bufferBytes()));
+    ReplayMemory memory = new ReplayMemory(context.bufferBytes());
+    context.loop().heap().watch(MemoryUse.DEAD_LOGS, memory::used);
+    this.tools = new Takeover.Tools(context, health, directory, rescue, ids, bundles, memory);
     this.silentLogs = new SilentLogs(tools);
   }
 

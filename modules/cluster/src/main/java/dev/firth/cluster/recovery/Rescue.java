@@ -10,6 +10,7 @@ import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Part;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.runtime.Timing;
 import dev.firth.tables.BucketLogs;
 import dev.firth.tables.Flush;
@@ -60,7 +61,8 @@ final class Rescue {
     this.context = context;
     this.shared = shared;
     this.writer = new LogFlushWriter(context);
-    this.memory = new Gate(context.bufferBytes() / 3);
+    this.memory = new Gate(MemoryUse.RESCUES.of(context.bufferBytes()));
+    context.loop().heap().watch(MemoryUse.RESCUES, memory::used);
   }
 
   /**

@@ -27,6 +27,10 @@ final class ForwardingMemory {
     this.limitBytes = limitBytes;
   }
 
+  long used() {
+    return usedBytes;
+  }
+
   boolean isEmpty() {
     return usedBytes == 0;
   }

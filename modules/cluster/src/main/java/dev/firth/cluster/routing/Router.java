@@ -16,6 +16,7 @@ import dev.firth.cluster.ingest.Tickets;
 import dev.firth.cluster.membership.Health;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.runtime.Timing;
 import dev.firth.store.DamagedException;
 import dev.firth.tables.Membership;
@@ -78,7 +79,8 @@ public final class Router {
     this.owners = owners;
     this.ingest = ingest;
     this.settled = new Tickets(context);
-    this.memory = new ForwardingMemory(context.bufferBytes() / 4);
+    this.memory = new ForwardingMemory(MemoryUse.FORWARDED_WRITES.of(context.bufferBytes()));
+    context.loop().heap().watch(MemoryUse.FORWARDED_WRITES, memory::used);
     this.tickets = new SplittableRandom(context.self().id().hashCode());
     this.directory = directory;
     this.detours =

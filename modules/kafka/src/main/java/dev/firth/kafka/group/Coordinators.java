@@ -8,7 +8,9 @@ import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Rendezvous;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
+import dev.firth.runtime.HeapBudget;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.runtime.SharedReads;
 import dev.firth.store.Storage;
 import java.util.ArrayList;
@@ -57,12 +59,14 @@ final class Coordinators {
 
   private final Gate loads = new Gate(GroupLimits.LOADS_AT_ONCE);
   private final SharedReads<String, Found> lookUps;
+  private final HeapBudget.Claim memory;
   private int lookingUp;
 
   Coordinators(Loop loop, Storage storage, ClusterView cluster) {
     this.loop = loop;
     this.storage = storage;
     this.cluster = cluster;
+    memory = loop.heap().open(MemoryUse.CONSUMER_GROUPS);
     lookUps = new SharedReads<>(this::lookUpInTurn);
   }
 
@@ -110,13 +114,17 @@ final class Coordinators {
     }
     // Groups stop growing at half of this, which leaves room for those of a node that fails.
     forgetIdleIfFull();
-    if (bytes() > 2 * GroupLimits.NODE_BYTES) {
+    if (recount() > 2 * GroupLimits.NODE_BYTES) {
       throw Errors.GROUP_MAX_SIZE_REACHED.exception("This node has no room for another group");
     }
     Coordinator coordinator =
-        new Coordinator(loop, storage, cluster, group, found.loaded(), this::bytes);
+        new Coordinator(loop, storage, cluster, group, found.loaded(), this::recount);
     own.put(group, coordinator);
-    coordinator.whenOver(() -> own.remove(group, coordinator));
+    coordinator.whenOver(
+        () -> {
+          own.remove(group, coordinator);
+          recount();
+        });
     return coordinator;
   }
 
@@ -127,13 +135,16 @@ final class Coordinators {
 
   private void forgetIdleIfFull() {
     if (own.size() + loading.size() >= GroupLimits.NODE_GROUPS
-        || bytes() > GroupLimits.NODE_BYTES / 2) {
+        || recount() > GroupLimits.NODE_BYTES / 2) {
       own.values().stream().filter(Coordinator::isIdle).toList().forEach(Coordinator::end);
     }
   }
 
-  private long bytes() {
-    return own.values().stream().mapToLong(Coordinator::bytes).sum();
+  /** The memory of all the groups, which it also tells the heap's budget. */
+  private long recount() {
+    long bytes = own.values().stream().mapToLong(Coordinator::bytes).sum();
+    memory.force(bytes);
+    return bytes;
   }
 
   private CompletableFuture<Found> lookUpInTurn(String group) {

@@ -1,19 +1,38 @@
 package dev.firth.rows.format;
 
+import dev.firth.runtime.HeapBudget;
+import dev.firth.runtime.MemoryUse;
+import dev.firth.wire.Limits;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 
 /**
- * Bounds how many conversions take much memory at once. A small body may unpack or encode to a
- * large write, which shows only as it is converted. So a conversion waits for its turn just before
- * it first grows large, and keeps that until it ends. Safe for any thread.
+ * Bounds and counts the memory of work that may turn out large. A small body may unpack or encode
+ * to a large write, which shows only as it is converted. So work waits for its turn just before it
+ * first grows large, and keeps that until it ends. Safe for any thread.
  */
 public final class Swelling {
   private static final long LARGE_BYTES = 4 << 20;
+
+  /** An array may double when it grows, and its contents are then copied twice. */
+  private static final int COPIES = 5;
+
+  /** An Arrow body that is unpacked, its rows, and their two copies. */
+  private static final long MOST_BYTES = 4L * Limits.WRITE_BYTES;
+
   private static final ScopedValue<Turn> TURN = ScopedValue.newInstance();
 
-  private final class Turn {
-    boolean taken;
+  private final class Turn implements AutoCloseable {
+    private final HeapBudget.Claim memory;
+    private final boolean mayRefuse;
+    private long claimedBytes;
+    private boolean taken;
+    private boolean refused;
+
+    Turn(MemoryUse use, boolean mayRefuse) {
+      this.memory = heap.open(use);
+      this.mayRefuse = mayRefuse;
+    }
 
     void take() {
       if (!taken) {
@@ -21,30 +40,69 @@ public final class Swelling {
         taken = true;
       }
     }
-  }
 
-  private final Semaphore turns;
+    void claim(long bytes) {
+      if (bytes <= Math.max(claimedBytes, HeapBudget.SMALL_BYTES)) {
+        return;
+      } else if (!mayRefuse) {
+        memory.force(bytes);
+      } else if (!memory.tryResize(bytes)) {
+        refused = true;
+        throw HeapBudget.full();
+      }
+      claimedBytes = bytes;
+    }
 
-  public Swelling(int atOnce) {
-    turns = new Semaphore(atOnce, true);
-  }
-
-  /** Runs a conversion, which must wait for nothing else. */
-  public <T> T convert(Callable<T> conversion) throws Exception {
-    Turn turn = new Turn();
-    try {
-      return ScopedValue.where(TURN, turn).call(conversion::call);
-    } finally {
-      if (turn.taken) {
+    @Override
+    public void close() {
+      if (claimedBytes > 0) {
+        memory.release();
+      }
+      if (taken) {
         turns.release();
       }
     }
   }
 
-  /** Called before this thread's conversion, if it runs one, grows to so many bytes. */
+  private final Semaphore turns;
+  private final HeapBudget heap;
+
+  public Swelling(int atOnce, HeapBudget heap) {
+    this.turns = new Semaphore(atOnce, true);
+    this.heap = heap;
+  }
+
+  /** Runs a conversion, which must wait for nothing else. Throws OVERLOADED without room for it. */
+  public <T> T convert(long bodyBytes, Callable<T> conversion) throws Exception {
+    Turn turn = new Turn(MemoryUse.CONVERSIONS, true);
+    try (turn) {
+      // The rows begin in an array of the body's size.
+      turn.claim(Math.min(3 * bodyBytes, MOST_BYTES));
+      T result = ScopedValue.where(TURN, turn).call(conversion::call);
+      if (!turn.refused) {
+        return result;
+      }
+    } catch (Exception e) {
+      if (!turn.refused) {
+        throw e;
+      }
+    }
+    // The conversion may have caught the refusal, and taken it for a fault of the rows.
+    throw HeapBudget.full();
+  }
+
+  /** Runs a step of a flush, which must wait for nothing else. It is never refused. */
+  public void flush(Runnable step) {
+    try (Turn turn = new Turn(MemoryUse.FLUSHES, false)) {
+      ScopedValue.where(TURN, turn).run(step);
+    }
+  }
+
+  /** Called before this thread's work, if it runs here, grows an array to so many bytes. */
   public static void growingTo(long bytes) {
     if (bytes > LARGE_BYTES && TURN.isBound()) {
       TURN.get().take();
+      TURN.get().claim(Math.min(COPIES * bytes, MOST_BYTES));
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
@@ -63,7 +64,7 @@ final class JsonBodies {
   <T> CompletableFuture<T> parsing(
       List<String> about, byte[] body, int copies, Supplier<CompletableFuture<T>> work) {
     return measure(body, copies, limit)
-        .thenCompose(bytes -> shares.run(about, bytes, () -> roomFor(bytes).run(bytes, work)));
+        .thenCompose(bytes -> shares.run(about, bytes, () -> runInRoom(bytes, work)));
   }
 
   /** As {@link #parsing}, for work that is given a way to free its room before it ends. */
@@ -77,6 +78,11 @@ final class JsonBodies {
           return freed;
         };
     return parsing(about, body, copies, start).thenCompose(_ -> result);
+  }
+
+  private <T> CompletableFuture<T> runInRoom(long bytes, Supplier<CompletableFuture<T>> work) {
+    return roomFor(bytes)
+        .run(bytes, () -> loop.heap().runWhenRoom(loop, MemoryUse.CALLS, bytes, work));
   }
 
   private Gate roomFor(long bytes) {

@@ -6,6 +6,7 @@ import dev.firth.node.Node;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.runtime.Peers;
 import dev.firth.runtime.api.Access.Scope;
 import dev.firth.runtime.api.ApiHandler;
@@ -69,7 +70,7 @@ public final class Routes {
     this.notice = notice;
     this.trouble = trouble;
     reads = new Reads(loop, intake.budget().limit() / 4);
-    bodies = new JsonBodies(loop, 2 * intake.budget().limit());
+    bodies = new JsonBodies(loop, MemoryUse.CALLS.of(intake.budget().limit()));
     this.reports = reports;
     router.onRefusedWrite(intake.stats()::refused);
     addTables(intake);

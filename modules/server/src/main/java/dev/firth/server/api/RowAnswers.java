@@ -8,8 +8,10 @@ import dev.firth.rows.RowRuns;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
+import dev.firth.runtime.HeapBudget;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.server.net.BodyBudget;
@@ -50,7 +52,8 @@ final class RowAnswers {
     this.budget = budget;
     // Less than the largest claim, so that a row which can never fit is told so on a busy node too.
     this.maxAnswerBytes = (int) Math.min(budget.limit() / 8 * 5, MAX_ANSWER_BYTES);
-    this.waiting = new Gate(budget.limit() / 2);
+    this.waiting = new Gate(MemoryUse.FOLLOWED_PAGES.of(budget.limit()));
+    loop.heap().watch(MemoryUse.FOLLOWED_PAGES, waiting::used);
   }
 
   CompletableFuture<ApiResponse> print(ApiRequest request, BucketPage page, Executor io) {
@@ -106,6 +109,8 @@ final class RowAnswers {
       return Futures.callOn(io, answer).whenComplete((_, _) -> memory.release());
     }
     requireRoom(waiting.admits(bytes));
+    requireRoom(
+        bytes <= HeapBudget.SMALL_BYTES || loop.heap().hasRoom(MemoryUse.FOLLOWED_PAGES, bytes));
     CompletableFuture<ApiResponse> printed = new CompletableFuture<>();
     // The next page waits until this one's connection has counted it, on the thread of `io`.
     var _ =

@@ -20,6 +20,11 @@ public final class Gate {
     this.onLoopback = onLoopback;
   }
 
+  /** The memory of the tokens that it remembers. */
+  public long cachedBytes() {
+    return verified.bytes();
+  }
+
   /** Null if there are no tokens. */
   public @Nullable Policy policy() {
     return policy;

@@ -23,6 +23,10 @@ final class VerifiedTokens {
   private final Map<List<String>, List<String>> tableLists = new HashMap<>();
   private long bytes;
 
+  long bytes() {
+    return bytes;
+  }
+
   @Nullable Caller find(String authorization) {
     return callers.get(authorization);
   }

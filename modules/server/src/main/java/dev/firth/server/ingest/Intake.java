@@ -68,7 +68,8 @@ public final class Intake {
     this.loop = loop;
     this.writes = writes;
     this.parsers = parsers;
-    swelling = new Swelling(Math.clamp(budget.limit() / (2L * Limits.WRITE_BYTES), 1, 1024));
+    swelling =
+        new Swelling(Math.clamp(budget.limit() / (2L * Limits.WRITE_BYTES), 1, 1024), loop.heap());
     stats = new WriteStats(loop::wallMs);
     targets = new Targets(loop, writes);
     evolution = new SchemaEvolution(this, loop, catalog);
@@ -100,6 +101,7 @@ public final class Intake {
     Callable<Write> counted =
         () ->
             swelling.convert(
+                bodyBytes,
                 () -> {
                   Write write = conversion.call();
                   long bytes = write.bytes() + Receipt.BAD_ROW_BYTES * write.badRows().size();
@@ -114,8 +116,8 @@ public final class Intake {
   }
 
   /** Runs conversions whose rows are not kept. The future completes on the pool. */
-  <T> CompletableFuture<T> onPool(Callable<T> conversions) {
-    return Futures.callOn(this::parse, () -> swelling.convert(conversions));
+  <T> CompletableFuture<T> onPool(int bodyBytes, Callable<T> conversions) {
+    return Futures.callOn(this::parse, () -> swelling.convert(bodyBytes, conversions));
   }
 
   /**

@@ -2,6 +2,8 @@ package dev.firth.server.net;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.firth.runtime.HeapBudget;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
@@ -34,13 +36,24 @@ public final class BodyBudget {
 
   private final long limit;
   private final LongSupplier clock;
+  private final HeapBudget heap;
+  private final MemoryUse use;
   private final AtomicLong used = new AtomicLong();
   private final Set<Claim> awaitingClients = ConcurrentHashMap.newKeySet();
   private final AtomicLong searchAtMs = new AtomicLong(Long.MIN_VALUE);
 
+  /** One that is held only to its own limit. */
   public BodyBudget(long limit, LongSupplier clockMs) {
+    this(limit, clockMs, new HeapBudget(Long.MAX_VALUE, clockMs), MemoryUse.REQUESTS);
+  }
+
+  /** One whose large claims must also fit in the heap. */
+  public BodyBudget(long limit, LongSupplier clockMs, HeapBudget heap, MemoryUse use) {
+    this.heap = heap;
+    this.use = use;
     this.limit = limit;
     this.clock = clockMs;
+    heap.watch(use, used::get);
   }
 
   public long limit() {
@@ -163,7 +176,9 @@ public final class BodyBudget {
     }
 
     private synchronized void growBelow(long ceiling, long bytes) {
-      if (evicted || used.get() + bytes > ceiling) {
+      if (evicted
+          || used.get() + bytes > ceiling
+          || (held + bytes > HeapBudget.SMALL_BYTES && !heap.hasRoom(use, bytes))) {
         throw full();
       }
       add(bytes);

@@ -198,6 +198,11 @@ public final class Connections {
     };
   }
 
+  /** The memory that they take. It takes no lock, and may be a moment out of date. */
+  public long bytes() {
+    return bytes;
+  }
+
   private boolean fits(long moreBytes, int moreFiles) {
     return bytes + moreBytes <= limits.bytes() && filesInUse() + moreFiles <= limits.files();
   }

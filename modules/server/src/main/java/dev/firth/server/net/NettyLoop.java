@@ -1,6 +1,7 @@
 package dev.firth.server.net;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.HeapBudget;
 import dev.firth.runtime.Loop;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
@@ -34,6 +35,7 @@ public final class NettyLoop implements Loop {
   private final Executor readers;
   private final Executor background;
   private final CpuMeter cpu;
+  private final HeapBudget heap;
   private final RandomGenerator random;
   private final Queue<Runnable> admitted = new ConcurrentLinkedQueue<>();
   private final AtomicInteger admittedCount = new AtomicInteger();
@@ -44,7 +46,9 @@ public final class NettyLoop implements Loop {
       Executor bulk,
       Executor readers,
       Executor background,
-      CpuMeter cpu) {
+      CpuMeter cpu,
+      HeapBudget heap) {
+    this.heap = heap;
     this.readers = readers;
     this.cpu = cpu;
     this.bulk = bulk;
@@ -124,6 +128,11 @@ public final class NettyLoop implements Loop {
   @Override
   public <T> CompletableFuture<T> background(Callable<T> work) {
     return runOn(background, work);
+  }
+
+  @Override
+  public HeapBudget heap() {
+    return heap;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.firth.server.net;
 
+import dev.firth.rows.format.Swelling;
+import dev.firth.runtime.HeapBudget;
 import dev.firth.store.http.Transport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -28,6 +30,9 @@ public final class Threads implements AutoCloseable {
   private static final int NEW_WORK = Thread.MIN_PRIORITY;
   private static final int STREAMS = LARGE ? Thread.NORM_PRIORITY : NEW_WORK;
 
+  /** A row with millions of values takes up to half of this while it is flushed. */
+  private static final long HEAP_PER_HUGE_ROW = 256 << 20;
+
   private final EventLoopGroup protocolGroup = Transport.newGroup("protocol", 1);
   private final EventLoopGroup pulseGroup = Transport.newGroup("pulse", 1);
   private final EventLoopGroup io = Transport.newGroup("io", Math.clamp(CORES / 2, 1, 4), NEW_WORK);
@@ -42,6 +47,10 @@ public final class Threads implements AutoCloseable {
   private final ExecutorService readers = pool("readers", Math.clamp(CORES / 2, 1, 4), NEW_WORK);
   private final ExecutorService background = pool("background", Math.ceilDiv(CORES, 2), NEW_WORK);
   private final CpuMeter cpu = new CpuMeter();
+  private final HeapBudget heap =
+      new HeapBudget(Runtime.getRuntime().maxMemory(), () -> System.nanoTime() / 1_000_000);
+  private final Swelling hugeRows =
+      new Swelling(Math.clamp(heap.heapBytes() / HEAP_PER_HUGE_ROW, 1, 1024), heap);
   private final NettyLoop protocol = loopOn(protocolGroup);
   private final NettyLoop pulse = loopOn(pulseGroup);
 
@@ -129,10 +138,11 @@ public final class Threads implements AutoCloseable {
     return new NettyLoop(
         group.next(),
         compute,
-        bulk,
+        task -> bulk.execute(() -> hugeRows.flush(task)),
         readers,
         task -> background.execute(() -> runThenRest(task)),
-        cpu);
+        cpu,
+        heap);
   }
 
   /**

@@ -1,6 +1,8 @@
 package dev.firth.tables.head;
 
+import dev.firth.runtime.HeapBudget;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.wire.TableName;
 import java.util.LinkedHashMap;
 import java.util.function.Supplier;
@@ -16,6 +18,7 @@ public final class Recent<V> {
   private final long idleMs;
   private final Supplier<V> empty;
   private final LinkedHashMap<TableName, Held<V>> held = new LinkedHashMap<>();
+  private final HeapBudget.Claim memory;
   private long bytes;
 
   private static final class Held<V> {
@@ -33,6 +36,7 @@ public final class Recent<V> {
     this.maxBytes = maxBytes;
     this.idleMs = idleMs;
     this.empty = empty;
+    this.memory = loop.heap().open(MemoryUse.TABLES);
   }
 
   /** The table's value, which is a new one if it has none. */
@@ -54,6 +58,7 @@ public final class Recent<V> {
     if (entry != null) {
       bytes += valueBytes - entry.bytes;
       entry.bytes = valueBytes;
+      memory.force(bytes);
     }
     while (bytes > maxBytes && held.size() > 1) {
       forget(held.firstEntry().getKey());
@@ -63,6 +68,7 @@ public final class Recent<V> {
   public void forget(TableName name) {
     Held<V> entry = held.remove(name);
     bytes -= entry == null ? 0 : entry.bytes;
+    memory.force(bytes);
   }
 
   public void forgetIdle() {

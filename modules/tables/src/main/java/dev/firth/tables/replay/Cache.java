@@ -110,6 +110,10 @@ final class Cache<K, V> {
     }
   }
 
+  long bytes() {
+    return bytes;
+  }
+
   boolean isEmpty() {
     return entries.isEmpty();
   }

@@ -9,7 +9,9 @@ import dev.firth.rows.parquet.FlushReader;
 import dev.firth.rows.parquet.StoredFile.Range;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
+import dev.firth.runtime.HeapBudget;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,8 @@ final class DecodedRows {
   private final FileReads reads;
   private final Footers footers;
   private final Gate decoding;
+  private final Gate joining;
+  private final HeapBudget heap;
   private final Cache<Key, OffsetRows> cache;
 
   /** A bucket's rows in so many files, of which this is the first. */
@@ -38,7 +42,10 @@ final class DecodedRows {
     }
   }
 
-  DecodedRows(Loop loop, FileReads reads, Footers footers, long keptBytes, Gate decoding) {
+  DecodedRows(
+      Loop loop, FileReads reads, Footers footers, long keptBytes, Gate decoding, Gate joining) {
+    this.heap = loop.heap();
+    this.joining = joining;
     this.reads = reads;
     this.footers = footers;
     this.decoding = decoding;
@@ -49,15 +56,21 @@ final class DecodedRows {
     if (span.files().size() == 1) {
       return get(cursors, span.files().getFirst(), span.bucket());
     }
-    return cache.get(
-        Key.of(span),
-        () ->
-            Futures.map(span.files(), file -> get(cursors, file, span.bucket()))
-                .thenCompose(
-                    parts -> {
-                      span.files().forEach(file -> cache.remove(Key.of(file, span.bucket())));
-                      return reads.parse(Key.of(span).file, () -> OffsetRows.sorted(parts));
-                    }));
+    return cache.get(Key.of(span), () -> joining.run(joinBytes(span), () -> join(cursors, span)));
+  }
+
+  /** The files' rows stay in memory, cached or not, until all are there and have been copied. */
+  private static long joinBytes(Span span) {
+    return 2 * span.bytes();
+  }
+
+  private CompletableFuture<OffsetRows> join(Cursors cursors, Span span) {
+    return Futures.map(span.files(), file -> get(cursors, file, span.bucket()))
+        .thenCompose(
+            parts -> {
+              span.files().forEach(file -> cache.remove(Key.of(file, span.bucket())));
+              return reads.parse(Key.of(span).file, () -> OffsetRows.sorted(parts));
+            });
   }
 
   @Nullable OffsetRows ifReady(Span span) {
@@ -66,7 +79,10 @@ final class DecodedRows {
 
   /** Whether asking for a span now would put nothing in the way of reads that are waited for. */
   boolean hasRoomFor(Span span) {
-    return cache.has(Key.of(span)) || decoding.admits(span.bytes());
+    return cache.has(Key.of(span))
+        || (decoding.admits(span.bytes())
+            && (span.files().size() == 1 || joining.admits(joinBytes(span)))
+            && heap.hasRoom(MemoryUse.DECODING, joinBytes(span)));
   }
 
   void forget(Span span) {
@@ -116,20 +132,25 @@ final class DecodedRows {
    */
   private CompletableFuture<Map<Integer, OffsetRows>> decode(
       OpenFile open, List<BucketIndex.Entry> wanted) {
-    String key = open.file().key();
     FlushReader.Decoding pass = open.reader().new Decoding(wanted);
+    // The rows are copied once more when they are sorted.
+    long heapBytes = 2 * pass.memoryBytes();
     return decoding.run(
         pass.memoryBytes(),
-        () -> {
-          CompletableFuture<FlushReader.Decoding> added = completedFuture(pass);
-          for (Range range : pass.ranges()) {
-            added =
-                Futures.both(
-                    added,
-                    footers.fetch(open, range),
-                    (_, bytes) -> reads.parse(key, () -> pass.add(range, bytes)));
-          }
-          return added.thenCompose(_ -> reads.parse(key, pass::finish));
-        });
+        () -> heap.runOrRefuse(MemoryUse.DECODING, heapBytes, () -> run(open, pass)));
+  }
+
+  private CompletableFuture<Map<Integer, OffsetRows>> run(
+      OpenFile open, FlushReader.Decoding pass) {
+    String key = open.file().key();
+    CompletableFuture<FlushReader.Decoding> added = completedFuture(pass);
+    for (Range range : pass.ranges()) {
+      added =
+          Futures.both(
+              added,
+              footers.fetch(open, range),
+              (_, bytes) -> reads.parse(key, () -> pass.add(range, bytes)));
+    }
+    return added.thenCompose(_ -> reads.parse(key, pass::finish));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.store.Storage;
 import dev.firth.tables.BucketPage;
 import dev.firth.tables.CommittedRows;
@@ -55,8 +56,9 @@ public final class Replay implements CommittedRows {
     Listings listings = new Listings(loop, reads, memoryBytes / 32 * 3);
     Footers footers = new Footers(loop, reads, memoryBytes / 8);
     this.sources = new Search.Sources(loop, listings, footers);
-    Gate decoding = new Gate(memoryBytes / 4);
-    this.rows = new DecodedRows(loop, reads, footers, memoryBytes / 2, decoding);
+    Gate decoding = new Gate(MemoryUse.DECODING.of(memoryBytes));
+    Gate joining = new Gate(MemoryUse.JOINING.of(memoryBytes));
+    this.rows = new DecodedRows(loop, reads, footers, memoryBytes / 2, decoding, joining);
     this.survivors =
         new SurvivorReader(
             sources, new WindowDecoder(loop, reads, footers, decoding), memoryBytes / 3);
@@ -65,6 +67,9 @@ public final class Replay implements CommittedRows {
     this.budget = new ReadAheadBudget(memoryBytes / 2);
     caches.addAll(listings.caches());
     caches.addAll(List.of(timelines.cache(), footers.cache(), rows.cache()));
+    loop.heap()
+        .watch(MemoryUse.FOLLOWED_FILES, () -> caches.stream().mapToLong(Cache::bytes).sum());
+    loop.heap().watch(MemoryUse.JOINING, () -> joining.used() + survivors.fillingBytes());
   }
 
   @Override

@@ -80,6 +80,10 @@ final class SurvivorReader {
         .thenCompose(window -> sources.loop().serve(() -> page(table, key, window, maxBytes)));
   }
 
+  long fillingBytes() {
+    return filling.used();
+  }
+
   List<Cache<?, ?>> caches() {
     return List.of(extents, plans, windows);
   }

@@ -10,6 +10,7 @@ import dev.firth.rows.parquet.StoredFile.Range;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.tables.head.Waves;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -141,10 +142,14 @@ final class WindowDecoder {
                     decoding.run(
                         bytes,
                         () ->
-                            footers
-                                .open(layout, file)
-                                .whenComplete((_, _) -> waiting.remove(file.key(), picks))
-                                .thenCompose(open -> pass(open, picks)))),
+                            loop.heap()
+                                .count(
+                                    MemoryUse.DECODING,
+                                    bytes,
+                                    footers
+                                        .open(layout, file)
+                                        .whenComplete((_, _) -> waiting.remove(file.key(), picks))
+                                        .thenCompose(open -> pass(open, picks))))),
         _ -> picks.values().forEach(pick -> pick.done.complete(null)),
         error -> picks.values().forEach(pick -> pick.done.completeExceptionally(error)));
   }
