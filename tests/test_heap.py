@@ -1,11 +1,13 @@
-"""The heap that the launcher gives a node."""
+"""The heap that the launcher gives a node, and a small node under large requests."""
 
 import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
-from dev_cluster import FIRTH, clean_environment
+from dev_cluster import FIRTH, clean_environment, eventually
+from flood import CLOSED, OK, flooded_node
 
 
 @pytest.mark.parametrize("memory", ["768m", "1200m", "2g", "3999M", "4g", "16g"])
@@ -18,3 +20,39 @@ def test_a_large_write_wastes_at_most_a_hundredth_of_the_heap(memory: str) -> No
 
     flags = {name: int(value) for name, value in re.findall(r"(\w+) += (\d+) ", printed)}
     assert flags["G1HeapRegionSize"] <= flags["MaxHeapSize"] / 100
+
+
+LARGEST_WRITES = [
+    "write/http/json/gzip/spread",
+    "write/http/jsonl/identity/noise",
+    "write/http/protobuf/zstd/spread",
+    "write/http/arrow+zstd/identity/one-list",
+    "write/flight/lz4/one-value",
+    "write/stream/zstd/spread",
+]
+
+
+def test_a_node_of_1200m_outlives_the_largest_requests_of_every_kind_at_once(
+    tmp_path: Path,
+) -> None:
+    """measure/heap.py keeps this up for longer, with every format and shape."""
+    with flooded_node(tmp_path) as flood:
+
+        def take(write: str) -> None:
+            eventually(lambda: flood.call(write) == OK or None, f"{write} to be taken", 120)
+
+        take(LARGEST_WRITES[0])
+        assert flood.check() > 0
+        others = [*flood.named("kafka", "one-value"), "write/python/zstd/spread"]
+        others += flood.named("call") + flood.named("bomb") + flood.named("follow") * 3
+
+        flood.run([[name] for name in LARGEST_WRITES * 2 + others], seconds=0)
+
+        retry = {"429", "503", "overloaded", "unavailable", "_MSG_TIMED_OUT", CLOSED}
+        final = {"bomb/gzip": "413", "bomb/zstd": "413", "call/bad-rows": "400"}
+        for name, outcomes in flood.outcomes.items():
+            assert set(outcomes) - retry <= {final.get(name, OK)}, name
+        # Each of these needs most of the heap's budget, so none of that has been lost.
+        for write in LARGEST_WRITES[1:]:
+            take(write)
+        flood.check()
