@@ -34,6 +34,24 @@ class WriteByNameTest {
     }
   }
 
+  @Test
+  void theStatusSaysThatBucketsLeftForADrop() throws Exception {
+    try (TestCluster cluster = new TestCluster(1, null)) {
+      cluster.createTable(TABLE, 1);
+      assertThat(write(cluster).status()).isEqualTo(200);
+
+      String path = "/iceberg/v1/namespaces/" + TABLE.replace(".", "/tables/");
+      assertThat(cluster.send(0, "DELETE", path, "").status()).isEqualTo(204);
+
+      String cause = "";
+      while (cause.isEmpty()) {
+        Thread.sleep(20);
+        cause = cluster.send(0, "GET", "/api/status", "").json().at("/handoffs/0/cause").asText();
+      }
+      assertThat(cause).endsWith("was dropped");
+    }
+  }
+
   private static TestCluster.Reply write(TestCluster cluster) throws Exception {
     while (true) {
       TestCluster.Reply reply = cluster.write(0, TABLE, "w:1", row("a", 1));

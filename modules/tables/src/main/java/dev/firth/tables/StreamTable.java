@@ -13,6 +13,7 @@ import java.util.List;
  * @param committed for each bucket, the first offset that the head does not hold
  * @param firstBuckets how many buckets it had before any doubling
  * @param doubling whether its buckets are being closed, to be doubled
+ * @param dropping whether that doubling ends in a drop
  * @param inferredColumns whether an import chose its columns' types from a sample
  * @param minOwners the fewest nodes that it is to be spread over, if there are so many
  * @param starts for each bucket, the offset at which it began. Empty while all began at 0.
@@ -24,6 +25,7 @@ public record StreamTable(
     List<Long> committed,
     int firstBuckets,
     boolean doubling,
+    boolean dropping,
     boolean inferredColumns,
     int minOwners,
     List<Long> starts) {
@@ -31,7 +33,7 @@ public record StreamTable(
   public static final int SPREAD_FROM_BUCKETS = 16;
 
   public StreamTable(TableRef ref, StreamLayout layout, String dataPrefix, List<Long> committed) {
-    this(ref, layout, dataPrefix, committed, layout.buckets(), false, false, 1, List.of());
+    this(ref, layout, dataPrefix, committed, layout.buckets(), false, false, false, 1, List.of());
   }
 
   public static StreamTable of(Definition table, Progress progress) {
@@ -43,6 +45,7 @@ public record StreamTable(
         progress.offsets(),
         progress.buckets() >> progress.doublings(),
         progress.doubling(),
+        progress.dropping(),
         Boolean.parseBoolean(table.properties().get(ImportTables.INFERRED_PROPERTY)),
         StreamRules.minOwners(table.properties()),
         progress.starts());
@@ -91,6 +94,7 @@ public record StreamTable(
         committed,
         firstBuckets,
         doubling,
+        dropping,
         inferredColumns,
         minOwners,
         itsStarts);

@@ -41,8 +41,8 @@ public final class Doubler {
 
   private static final Logger LOG = LoggerFactory.getLogger(Doubler.class);
 
-  /** Asks a node to close its buckets of a table, which is to have this many. */
-  record Close(TableRef table, int buckets) {}
+  /** Asks a node to close its buckets of a table, which is to have this many or be dropped. */
+  record Close(TableRef table, int buckets, boolean dropping) {}
 
   private record Call(Member owner, Close close) {}
 
@@ -78,7 +78,7 @@ public final class Doubler {
   /** Answers at once. The caller learns from the records when the buckets are closed. */
   public CompletableFuture<byte[]> closeAsked(byte[] request) {
     Close close = Json.read(request, Close.class);
-    var _ = mover.split(close.table(), close.buckets());
+    var _ = mover.split(close.table(), close.buckets(), close.dropping());
     // Nothing else may tell this node of a bucket that it has been given and has yet to adopt.
     help(close.table());
     return completedFuture(new byte[0]);
@@ -108,7 +108,8 @@ public final class Doubler {
               if (head.isEmpty() || !head.get().doubling()) {
                 return Futures.done();
               }
-              Close close = new Close(table, 2 * head.get().layout().buckets());
+              Close close =
+                  new Close(table, 2 * head.get().layout().buckets(), head.get().dropping());
               return tables.find(table).thenCompose(known -> doubleBuckets(known, close));
             });
   }
@@ -189,7 +190,7 @@ public final class Doubler {
 
   private void ask(Call call) {
     if (context.isSelf(call.owner())) {
-      var _ = mover.split(call.close().table(), call.close().buckets());
+      var _ = mover.split(call.close().table(), call.close().buckets(), call.close().dropping());
     } else {
       var _ = Directory.shared(calls, call, () -> send(call));
     }
