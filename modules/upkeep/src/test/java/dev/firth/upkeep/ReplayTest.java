@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Followers read committed rows beside everything that changes a table's files and history. */
 class ReplayTest {
@@ -465,6 +466,26 @@ class ReplayTest {
                 Futures.map(logs.keySet(), bucket -> follower.byOffset(bucket, 0, PAGE))))
         .isEqualTo(logs.keySet().stream().map(bucket -> survivors(bucket, 0)).toList());
     assertThat(follower.parquetBytes).isLessThan(12 * engine.files().getFirst().fileSizeInBytes());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Manifests' bounds mix buckets, and a root has no index of each one's files",
+      withExceptions = AssertionError.class)
+  void theFirstRowBehindAnErasureDoesNotWaitForEveryFileToBeOpened() {
+    new Engine(node, "firth.buckets", "2", "firth.compaction.enabled", "false");
+    // Robot 2 is in bucket 0, which gets far ahead, and robot 3 is in bucket 1.
+    write(1_000, () -> 2, 0);
+    for (int i = 0; i < 200; i++) {
+      write(2, () -> 2 + next % 2, 0);
+    }
+    write(1, () -> 1, 0);
+    erase(1);
+
+    Follower follower = follower(16 << 20);
+    var _ = follower.page(0, 999, 1);
+
+    assertThat(follower.requestsFor(".parquet")).isLessThan(100);
   }
 
   private void erase(int robot) {
