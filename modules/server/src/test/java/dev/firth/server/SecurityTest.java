@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import dev.firth.client.FirthClient;
+import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
 import dev.firth.node.NodeSettings;
 import dev.firth.runtime.Futures;
@@ -26,6 +27,7 @@ import dev.firth.wire.Frames;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -284,6 +286,47 @@ class SecurityTest {
     }
     assertThat(List.of(javaMs - startMs, System.currentTimeMillis() - javaMs))
         .allMatch(ms -> ms > 900);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "gzip", "flight", "stream"})
+  void anInvalidWriteCountsTowardTheRate(String way) throws Exception {
+    String token = TOKENS.mint(Set.of(WRITE), List.of("*"), way, Instant.now().plusSeconds(600));
+    String junk = "x".repeat(1_000);
+    limit(way, 1);
+    switch (way) {
+      case "flight" -> {
+        try (FlightWriter flight = new FlightWriter(cluster, 0, token, TABLE, "robot")) {
+          flight.send(way + ":1", junk, null);
+          assertThat(flight.read().at("/error/code").asText()).isEqualTo("invalid");
+        }
+      }
+      case "stream" -> {
+        try (FirthClient client = cluster.client(0, token)) {
+          TableWriter writer = client.table(TABLE);
+          var _ =
+              writer.write(
+                  way + ":1", Rows.encoded(writer.layout(), 0, 1, ByteBuffer.allocate(1_000)));
+          assertThatThrownBy(client::flush).hasMessageContaining("Row 1");
+        }
+      }
+      default -> {
+        String[] headers = {
+          "Authorization",
+          "Bearer " + token,
+          "Content-Encoding",
+          way.equals("gzip") ? way : "identity"
+        };
+        assertThat(cluster.write(0, TABLE, way + ":1", junk, headers).status()).isEqualTo(400);
+      }
+    }
+
+    // A client may have moved on to the other node.
+    assertThat(
+            List.of(
+                cluster.write(0, TABLE, way + ":2", junk, bearer(token)).status(),
+                cluster.write(1, TABLE, way + ":2", junk, bearer(token)).status()))
+        .contains(429);
   }
 
   @Test

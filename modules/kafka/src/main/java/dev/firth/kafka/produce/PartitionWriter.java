@@ -148,6 +148,12 @@ final class PartitionWriter {
     int sentBytes = batch.body().remaining();
     return new BatchConverter(intake, call, table, partition, batch)
         .convert()
+        .exceptionallyCompose(
+            error ->
+                (isRetriable(Futures.cause(error))
+                        ? Futures.done()
+                        : awaitRate(call, sentBytes, answer))
+                    .thenCompose(_ -> CompletableFuture.failedFuture(error)))
         .thenCompose(
             converted -> {
               Write write = converted.write();

@@ -80,7 +80,14 @@ final class HttpWrite {
           case "false" -> false;
           default -> throw new FirthException(ErrorCode.INVALID, "'compare' must be true or false");
         };
-    return new Attempt(id, compareOnly).run();
+    return new Attempt(id, compareOnly).run().thenApply(this::countIfRefused);
+  }
+
+  private Receipt countIfRefused(Receipt receipt) {
+    if (receipt.isRefused(ErrorCode.INVALID) || receipt.isRefused(ErrorCode.TOO_LARGE)) {
+      caller.spend(table, body.length);
+    }
+    return receipt;
   }
 
   /** As {@link #send}, unless the table knows another spelling of the ID. */

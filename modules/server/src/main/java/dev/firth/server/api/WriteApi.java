@@ -99,7 +99,7 @@ public final class WriteApi implements Router.Upload {
     BodyBudget.Claim memory = intake.budget().open();
     return Futures.done()
         .thenRun(() -> caller.requireWrite(TableName.parse(request.path().getFirst()), id.text()))
-        .thenCompose(_ -> bodyOf(request, memory, io))
+        .thenCompose(_ -> bodyOf(request, caller, memory, io))
         .thenCompose(
             body -> {
               HttpWrite write = new HttpWrite(intake, request, body, caller, io, granted);
@@ -118,13 +118,20 @@ public final class WriteApi implements Router.Upload {
   }
 
   private CompletableFuture<byte[]> bodyOf(
-      ApiRequest request, BodyBudget.Claim memory, Executor io) {
+      ApiRequest request, Caller caller, BodyBudget.Claim memory, Executor io) {
     Compression compression =
         Compression.ofContentEncoding(request.headers().getOrDefault("content-encoding", ""));
     return compression == null
         ? CompletableFuture.completedFuture(request.body())
         : intake
             .expand(compression, ByteBuffer.wrap(request.body()), Limits.WRITE_BYTES, memory)
+            .exceptionally(
+                error -> {
+                  throw caller.countRefused(
+                      TableName.parse(request.path().getFirst()),
+                      request.body().length,
+                      Refusals.of(error));
+                })
             .whenCompleteAsync((_, _) -> {}, io);
   }
 

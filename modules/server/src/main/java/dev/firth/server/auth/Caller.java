@@ -155,6 +155,17 @@ public record Caller(
     }
   }
 
+  /**
+   * Counts a write whose rows were refused, since checking them was work too. Gives its answer: the
+   * refusal, or one for exceeding a rate.
+   */
+  public FirthException countRefused(TableName table, long sentBytes, FirthException refusal) {
+    return refusal.code().isMisfit()
+            && trySpend(table, sentBytes) instanceof RateLimiter.Excess excess
+        ? excess.refusal()
+        : refusal;
+  }
+
   /** How many bytes of rows the caller's rates allow now. */
   public long spendable(TableName table) {
     return credential == null ? Long.MAX_VALUE : credential.policy().rates().available(key, table);

@@ -211,7 +211,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   private void convert(WriteId id, Data data) {
     then(
         conversions().convert(id, data),
-        this::submitWithinRate,
+        converted -> withinRate(converted.write().bytes(), () -> submit(converted)),
         error -> {
           FirthException refusal = Refusals.of(error);
           if (refusal.code().retry()) {
@@ -219,7 +219,7 @@ final class PutStream extends ServerCall.Listener<byte[]> {
           } else {
             then(
                 conversions().reconsider(id, data, refusal),
-                receipt -> answer(id, receipt),
+                receipt -> withinRate(messageBytes, () -> answer(id, receipt)),
                 results::abort);
           }
         });
@@ -235,18 +235,21 @@ final class PutStream extends ServerCall.Listener<byte[]> {
   }
 
   /** A stream that is over its rate is not read meanwhile, which holds its sender back. */
-  private void submitWithinRate(Conversions.Converted converted) {
-    long bytes = converted.write().bytes();
+  private void withinRate(long bytes, Runnable step) {
     if (caller.trySpend(requireNonNull(table), bytes) instanceof RateLimiter.Excess excess) {
       caller.requireValid();
       inbox.awaitRoom(bytes);
       // The limit may be lifted during a long wait.
       CompletableFuture.delayedExecutor(
               Math.min(excess.waitMs(), 1_000), TimeUnit.MILLISECONDS, home)
-          .execute(() -> guarded(() -> submitWithinRate(converted)));
+          .execute(() -> guarded(() -> withinRate(bytes, step)));
     } else {
-      then(submissions.add(converted, messageBytes), _ -> next(), results::abort);
+      step.run();
     }
+  }
+
+  private void submit(Conversions.Converted converted) {
+    then(submissions.add(converted, messageBytes), _ -> next(), results::abort);
   }
 
   private void refuse(@Nullable String id, FirthException refusal) {

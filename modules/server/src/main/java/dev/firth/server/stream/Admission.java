@@ -64,7 +64,10 @@ final class Admission {
   }
 
   private void refuse(Request request, int tag, Throwable error) {
-    Answer.Refusal refusal = Refusals.answer(error);
+    Answer.Refusal refusal =
+        Refusals.answer(
+            caller.countRefused(
+                request.table().name(), request.rows().remaining(), Refusals.of(error)));
     server.stats.refused(request.table().name().toString(), refusal.code(), refusal.message());
     answers.send(tag, refusal);
   }
