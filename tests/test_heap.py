@@ -24,10 +24,10 @@ def test_a_large_write_wastes_at_most_a_hundredth_of_the_heap(memory: str) -> No
 
 LARGEST_WRITES = [
     "write/http/json/gzip/spread",
-    "write/http/jsonl/identity/noise",
+    "write/http/typed/identity/one-value",
     "write/http/protobuf/zstd/spread",
     "write/http/arrow+zstd/identity/one-list",
-    "write/flight/lz4/one-value",
+    "write/flight/gzip/noise",
     "write/stream/zstd/spread",
 ]
 
@@ -49,7 +49,7 @@ def test_a_node_of_1200m_outlives_the_largest_requests_of_every_kind_at_once(
         flood.run([[name] for name in LARGEST_WRITES * 2 + others], seconds=0)
 
         retry = {"429", "503", "overloaded", "unavailable", "_MSG_TIMED_OUT", CLOSED}
-        final = {"bomb/gzip": "413", "bomb/zstd": "413", "call/bad-rows": "400"}
+        final = dict.fromkeys(flood.named("bomb"), "413") | dict.fromkeys(flood.named("bad"), "400")
         for name, outcomes in flood.outcomes.items():
             assert set(outcomes) - retry <= {final.get(name, OK)}, name
         # Each of these needs most of the heap's budget, so none of that has been lost.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Limits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -28,7 +29,8 @@ public interface Decompressor {
   /** For a format whose stream itself needs little memory. */
   static Decompressor ofStream(String format, Opener opener) {
     return (compressed, limit, reserve) -> {
-      long capacity = Math.max(4 << 10, 4L * compressed.remaining());
+      // A small node could never grant a larger first guess, and would refuse every try.
+      long capacity = Math.clamp(4L * compressed.remaining(), 4 << 10, Limits.WRITE_BYTES);
       byte[] bytes = new byte[0];
       int size = 0;
       try (InputStream in = opener.open(compressed.duplicate())) {
