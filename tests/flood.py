@@ -94,7 +94,9 @@ class Flood:
             "call/plan": self._plan,
             "call/input-page": self._input_page,
             "call/report": self._report,
-            "call/bad-rows": self._bad_rows,
+            "call/bad/rows": partial(self._post_bad, "jsonl", "p", 10_000),
+            "call/bad/value": partial(self._post_bad, "json", "p", 1),
+            "call/bad/typed": partial(self._post_bad, "typed", "list", 1),
             "call/written": self._written,
             "call/erase": self._erase,
             "call/token": self._long_token,
@@ -430,12 +432,10 @@ class Flood:
         report = {"attempt": attempt["attempt"], "files": [file]}
         return self._request("PUT", f"{path}/parts/0", json.dumps(report))
 
-    def _bad_rows(self) -> str:
-        """The answer lists them all."""
-        rows = inputs.json_lines(Rows([{"k": "k", "p": "x" * 3_000}], 10_000))
-        headers = {"Content-Type": FORMATS["jsonl"][0], "Content-Encoding": "zstd"}
-        path = f"/api/tables/{TABLE}/writes?id=bad"
-        return self._request("POST", path, COMPRESSIONS["zstd"](rows), headers)
+    def _post_bad(self, form: str, column: str, count: int) -> str:
+        """Text that the column cannot take. One wide character doubles its size in Java."""
+        rows = Rows([{"k": "k", column: "x" * (self.write_bytes // count - 40) + "€"}], count)
+        return self._post_rows(form, "zstd", 0, rows)
 
     def _written(self) -> str:
         question = {"bucket": 0, "ids": [f"{n:x>256}" for n in range(10_000)]}

@@ -100,9 +100,14 @@ public final class Swelling {
 
   /** Called before this thread's work, if it runs here, grows an array to so many bytes. */
   public static void growingTo(long bytes) {
-    if (bytes > LARGE_BYTES && TURN.isBound()) {
+    needing(Math.min(COPIES * bytes, MOST_BYTES));
+  }
+
+  /** The same, for work that knows how much it will take in all. */
+  public static void needing(long bytes) {
+    if (bytes > COPIES * LARGE_BYTES && TURN.isBound()) {
       TURN.get().take();
-      TURN.get().claim(Math.min(COPIES * bytes, MOST_BYTES));
+      TURN.get().claim(bytes);
     }
   }
 }

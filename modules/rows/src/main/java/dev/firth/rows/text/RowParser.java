@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
@@ -37,8 +36,7 @@ public final class RowParser {
       JsonFactory.builder()
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
           .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-          .streamReadConstraints(
-              StreamReadConstraints.builder().maxStringLength(Limits.WRITE_BYTES).build())
+          .streamReadConstraints(new JsonLimits())
           .build();
 
   /** As microseconds these span 1973 to 5138. No present-day count of other units falls between. */
@@ -167,7 +165,7 @@ public final class RowParser {
       screen.check(field, json);
     }
     if (typed && token != null && (token == JsonToken.VALUE_STRING || token.isNumeric())) {
-      TypedValues.write(field, TypedValues.Value.at(json), out);
+      typedValue(field, json);
     } else if (token == JsonToken.VALUE_STRING) {
       string(field, json);
     } else if (token != null && token.isNumeric()) {
@@ -182,6 +180,16 @@ public final class RowParser {
       list(field, json);
     } else {
       throw wrongType(field, json);
+    }
+  }
+
+  private void typedValue(Field field, JsonParser json) throws IOException {
+    boolean copied =
+        field.kind == Kind.STRING
+            && json instanceof Utf8JsonParser utf8
+            && utf8.copyUnlabelled(out);
+    if (!copied) {
+      TypedValues.write(field, TypedValues.Value.at(json), out);
     }
   }
 

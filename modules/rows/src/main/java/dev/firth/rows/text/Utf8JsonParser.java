@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.io.IOContext;
 import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
 import com.fasterxml.jackson.core.sym.ByteQuadsCanonicalizer;
 import dev.firth.rows.format.Bytes;
+import dev.firth.wire.TypedJson;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -99,6 +100,15 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
     return true;
   }
 
+  /** As {@link #copyString}, unless the string may begin with a label of {@link TypedJson}. */
+  boolean copyUnlabelled(Bytes out) {
+    if (_inputEnd - _inputPtr < UNIT_CHARS) {
+      return false;
+    }
+    int first = _inputBuffer[_inputPtr] == '\\' ? unit(_inputPtr) : _inputBuffer[_inputPtr];
+    return first != TypedJson.MARK.charAt(0) && copyString(out);
+  }
+
   /** As {@link #copyString}, for the base64 of a binary value. */
   boolean copyBase64(Bytes out) {
     int to = _tokenIncomplete ? endOfRun(_inputPtr) : -1;
@@ -118,17 +128,23 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
     return true;
   }
 
-  /** Where the next quote, backslash or control character is, or -1 near the buffer's end. */
+  /** Where the next quote, backslash or control character is, or -1 if the buffer has none. */
   private int endOfRun(int from) {
     byte[] buffer = _inputBuffer;
     int last = Math.min(_inputEnd - 1, buffer.length - Long.BYTES);
-    for (int at = from; at <= last; at += Long.BYTES) {
+    int at = from;
+    for (; at <= last; at += Long.BYTES) {
       long word = (long) LONG.get(buffer, at);
       long found =
           below(word, ' ') | below(word ^ '"' * EACH_BYTE, 1) | below(word ^ '\\' * EACH_BYTE, 1);
       if (found != 0) {
         int end = at + (Long.numberOfTrailingZeros(found) >>> 3);
         return end < _inputEnd ? end : -1;
+      }
+    }
+    for (; at < _inputEnd; at++) {
+      if ((buffer[at] & 0xFF) < ' ' || buffer[at] == '"' || buffer[at] == '\\') {
+        return at;
       }
     }
     return -1;
@@ -141,7 +157,7 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
 
   /** Appends what the escape at this index stands for, and returns its end, or -1. */
   private int unescape(int at) {
-    if (_inputEnd - at < 2 * UNIT_CHARS) {
+    if (_inputEnd - at < 2) {
       return -1;
     } else if (_inputBuffer[at + 1] != 'u') {
       int kind = ESCAPES.indexOf(_inputBuffer[at + 1]);
@@ -151,7 +167,7 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
       unescaped.putByte(ESCAPED.charAt(kind));
       return at + 2;
     }
-    int unit = unit(at);
+    int unit = _inputEnd - at < UNIT_CHARS ? -1 : unit(at);
     if (unit < 0) {
       return -1;
     } else if (Character.isSurrogate((char) unit)) {
@@ -163,7 +179,10 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
   }
 
   private int unescapePair(char high, int at) {
-    int low = _inputBuffer[at] == '\\' && _inputBuffer[at + 1] == 'u' ? unit(at) : -1;
+    int low =
+        _inputEnd - at >= UNIT_CHARS && _inputBuffer[at] == '\\' && _inputBuffer[at + 1] == 'u'
+            ? unit(at)
+            : -1;
     if (low < 0 || !Character.isSurrogatePair(high, (char) low)) {
       return -1;
     }

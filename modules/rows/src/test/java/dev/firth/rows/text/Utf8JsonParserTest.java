@@ -94,6 +94,17 @@ class Utf8JsonParserTest {
     assertThat(out.toArray()).isEqualTo("\6é\n€".getBytes(UTF_8));
   }
 
+  /** Jackson would take several times its size, and it may be nearly the whole write. */
+  @Test
+  void copiesAStringThatEndsTheBody() throws IOException {
+    for (String end : GOOD) {
+      try (var parser = (Utf8JsonParser) COPYING.createParser(('"' + end + '"').getBytes(UTF_8))) {
+        parser.nextToken();
+        assertThat(parser.copyString(new Bytes(8))).as(end).isTrue();
+      }
+    }
+  }
+
   private String outcome(JsonFactory factory, byte[] json, int readBytes) {
     InputStream slow =
         new ByteArrayInputStream(json) {
