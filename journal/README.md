@@ -160,6 +160,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 **Decisions**
 
 - [One flow controller](decisions/one-flow-controller.md): a window on unflushed rows. *Its asks were reworked in [cheaper when full](decisions/cheaper-when-full.md).*
+- [One budget for the heap](decisions/one-heap-budget.md): limits that overlap, and a sum that must fit
+- [The largest inputs on a small node](runs/largest-inputs-on-a-small-node.md)
 - [Senders ask for room, and leave only silent nodes](decisions/asking-for-room.md)
 - [A full node must get cheaper for each write](decisions/cheaper-when-full.md)
 - [Keeping the 10 s on a node that cannot keep up](decisions/overload.md). *Its thresholds are superseded by [one flow controller](decisions/one-flow-controller.md).*

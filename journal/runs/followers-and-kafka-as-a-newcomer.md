@@ -55,6 +55,8 @@ requests 20%, Kafka's answers 20%, writes of several keys 22%, writes that wait 
 the decoded files of a partitioned span that wait for their siblings (57 and 77 MB), and a Kafka batch's second copy while it is converted.
 A failing test would pass now and then, so there is none.
 
+*Since fixed by [one budget for the heap](../decisions/one-heap-budget.md).*
+
 ## Left as it is
 
 - An idempotent librdkafka producer delivered 5,793 of 20,000 small records to 1,024 partitions in 30 s. It sends one partition in a request, and five requests at a time to a node. The manual now says so.
