@@ -298,6 +298,11 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
+  public int clusterSize() {
+    return current.roster.members().size() + current.roster.lately();
+  }
+
+  @Override
   public CompletableFuture<Located> locate(TableRef table, int bucket) {
     return current
         .directory

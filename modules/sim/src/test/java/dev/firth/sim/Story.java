@@ -204,6 +204,13 @@ final class Story {
     return world.marks().getOrDefault(situation, 0L);
   }
 
+  /** A counter, summed over the running nodes. */
+  long total(String counter) {
+    return rig.running().stream()
+        .mapToLong(host -> host.node().status().counters().get(counter))
+        .sum();
+  }
+
   /** From now on, the 10 s and the 15 s must hold whatever happens. */
   void keepTime() {
     rig.ledger().deadlines().enforceAfter(0);

@@ -42,12 +42,12 @@ class SuccessionStoriesTest {
     story.until(() -> story.committer() != first);
 
     assertThat(story.world.nowMs() - stalledMs).as("from the first flush").isLessThan(4_000);
-    assertThat(total(story, "commit_failovers")).as("its owners find it too slow").isPositive();
-    assertThat(total(story, "incarnations")).as("before it gives way by itself").isEqualTo(3);
+    assertThat(story.total("commit_failovers")).as("its owners find it too slow").isPositive();
+    assertThat(story.total("incarnations")).as("before it gives way by itself").isEqualTo(3);
     story.world.run(8_000);
     assertThat(story.rig.ledger().deadlines().slowestVisibleMs()).isLessThan(8_000);
-    assertThat(total(story, "committer_changes")).isOne();
-    assertThat(total(story, "commit_conflicts")).isZero();
+    assertThat(story.total("committer_changes")).isOne();
+    assertThat(story.total("commit_conflicts")).isZero();
     robot.stop();
     story.end();
   }
@@ -66,7 +66,7 @@ class SuccessionStoriesTest {
     story.world.run(20_000);
 
     assertThat(story.rig.ledger().deadlines().slowestVisibleMs()).isLessThan(8_000);
-    assertThat(total(story, "committer_changes") + total(story, "commit_conflicts")).isZero();
+    assertThat(story.total("committer_changes") + story.total("commit_conflicts")).isZero();
     robot.stop();
     story.end();
   }
@@ -126,14 +126,8 @@ class SuccessionStoriesTest {
     assertThat(story.committer()).isNotSameAs(old);
     List<Request> puts = new ArrayList<>();
     Runnable stop = record(story, request -> request.from() == old && request.writes(), puts);
-    story.until(() -> total(story, "incarnations") > 3 && old.node().status().ready());
+    story.until(() -> story.total("incarnations") > 3 && old.node().status().ready());
     stop.run();
     return puts.stream().map(Request::key).toList();
-  }
-
-  private static long total(Story story, String counter) {
-    return story.rig.running().stream()
-        .mapToLong(host -> host.node().status().counters().get(counter))
-        .sum();
   }
 }

@@ -12,6 +12,11 @@ public interface Membership {
   /** The nodes that seem well. It is only advice, and may lack this one. */
   List<Peer> members();
 
+  /** How many nodes there are, counting those that are unwell or have just been lost. */
+  default int clusterSize() {
+    return members().size();
+  }
+
   /** How this node has been doing for the last several seconds. */
   Room room();
 

@@ -87,7 +87,7 @@ public final class Roster {
   }
 
   /** How many nodes have left lately and not come back. */
-  int lately() {
+  public int lately() {
     leftMs.values().removeIf(atMs -> context.loop().nowMs() - atMs > Timing.MEMORY_MS);
     return leftMs.size();
   }

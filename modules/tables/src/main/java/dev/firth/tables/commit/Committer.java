@@ -106,7 +106,7 @@ final class Committer {
     if (!last.equals(replacing)) {
       // One that is only slow may yet swap the head, and is stopped at once.
       boolean gone = !last.equals(Offer.NOBODY) && offer.unresponsive().contains(last);
-      nameByMs = loop.nowMs() + (gone && context.mayHurrySuccession() ? 2 * Timing.STALLED_MS : 0);
+      nameByMs = loop.nowMs() + (gone ? 2 * Timing.STALLED_MS : 0);
       flushes.putOffLook(nameByMs);
     }
     replacing = last;

@@ -39,12 +39,4 @@ public record Context(
   boolean cpuIsFull() {
     return loop.utilization() > 0.95;
   }
-
-  /**
-   * Whether a succession may act on one late call, and put off the swap that settles it. Among many
-   * owners some call is always late, and rival successors would then split the flushes without end.
-   */
-  boolean mayHurrySuccession() {
-    return owners.members().size() <= 16;
-  }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentMs the sender's time of day, which tells the age of its rows if its clock is ahead
  * @param replacing null for an offer to the committer. For one to a candidate, the incarnation that
  *     it should replace, or {@link #NOBODY}.
- * @param unresponsive the incarnations that the sender has passed over, but for those that answered
+ * @param unresponsive the incarnations that the sender has passed over, and presumes dead
  */
 record Offer(
     String ticket,
