@@ -26,6 +26,27 @@ class WaitingRepeatsTest {
     assertKnownUntil(repeat);
   }
 
+  @Test
+  void aRepeatKeepsTheDigestThatItFoundInMemory() {
+    Rig cramped = new Rig(1, 1, 120_000);
+    for (int batch = 0; batch < 8; batch++) {
+      for (int n = 250 * batch; n < 250 * (batch + 1); n++) {
+        cramped.write(0, n + "-free", n);
+      }
+      cramped.checkpoint();
+    }
+    BucketIds bucket = cramped.buckets.getFirst();
+    var _ = bucket.keep("7-free");
+    cramped.find(0, "7-free");
+    Sighting found = bucket.recall("7-free");
+
+    cramped.loop.advance(180_000);
+    cramped.write(0, "another");
+    cramped.checkpoint();
+
+    assertThat(bucket.recall("7-free")).isInstanceOf(Sighting.Old.class).isEqualTo(found);
+  }
+
   private void assertKnownUntil(Runnable answered) {
     rig.checkpoint();
     rig.loop.advance(60_000);
