@@ -7,12 +7,15 @@ import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four gateways write while five nodes are cut from each other in various ways. */
 @Tag("slow")
@@ -44,6 +47,32 @@ final class BundlesInASplitStoriesTest {
     }
 
     story.end();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A bundle takes three exchanges through the store, and a failure starts them again",
+      withExceptions = KnownMiss.class)
+  void nodesArePausedInTurn() {
+    KnownMiss.assertNoneIn(
+        100,
+        seed -> {
+          try {
+            writeThroughASplit(seed, BundlesInASplitStoriesTest::pauseNodesInTurn);
+            return false;
+          } catch (Violation e) {
+            assertThat(e).hasMessageFindingMatch("^(P6 15 s|P1 10 s)");
+            return true;
+          }
+        });
+  }
+
+  private static void pauseNodesInTurn(Story story) {
+    story.rig.store().setLatency(150, 200);
+    for (long atMs = 0; atMs < 24_000; atMs += 4_000) {
+      story.world.after(
+          atMs, () -> story.faults.pause(story.world.pick(story.rig.running()), 3_000));
+    }
   }
 
   private static List<List<Stream>> spreadOverFiveNodes(Story story) {

@@ -1,0 +1,85 @@
+package dev.firth.sim;
+
+import static dev.firth.sim.Story.FOREVER;
+
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.sim.world.Host;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Faults and loads that are known to break the 10 s or the 15 s. */
+final class KnownMissesTest {
+  private static final int SEEDS = 100;
+  private static final long VISIBLE_MS = 10_000;
+  private static final long ACKNOWLEDGED_MS = 15_000;
+
+  @Test
+  @ExpectedToFail(
+      value = "A head has one key, and every version swaps it",
+      withExceptions = KnownMiss.class)
+  void rowsAreVisibleInTimeThoughTheirHeadLiesOnASlowStoreProcess() {
+    KnownMiss.assertNoneIn(SEEDS, KnownMissesTest::missesWithASlowHead);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A takeover reads and swaps the node's record, and then the bucket's",
+      withExceptions = KnownMiss.class)
+  void aTakeoverKeepsALimitThoughItsRecordsLieOnASlowStoreProcess() {
+    KnownMiss.assertNoneIn(SEEDS, KnownMissesTest::missesBothWithSlowRecords);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Heirs and new owners fail before they can answer",
+      withExceptions = KnownMiss.class)
+  void writesAreTakenInTimeThoughEveryNodeKeepsFailingAmidStoreErrors() {
+    KnownMiss.assertNoneIn(SEEDS, KnownMissesTest::missesInAStorm);
+  }
+
+  private static boolean missesWithASlowHead(long seed) {
+    Story story = new Story(seed, 1);
+    TimedWriters writers = new TimedWriters(story, 1);
+    story.world.run(4_000);
+    runWithSlowKeys(story, Set.of(Damages.HEAD));
+    return writers.stop().longestLagMs > VISIBLE_MS;
+  }
+
+  private static boolean missesBothWithSlowRecords(long seed) {
+    Story story = new Story(seed, 1);
+    TimedWriters writers = new TimedWriters(story, 1);
+    story.world.run(4_000);
+    Set<String> records = Set.of(NodeRecord.key(story.incarnation(0)), Damages.bucketKey(story));
+    story.faults.crash(story.owner(0), FOREVER);
+    runWithSlowKeys(story, records);
+    writers.stop();
+    return writers.longestLagMs > VISIBLE_MS && writers.longestWaitMs > ACKNOWLEDGED_MS;
+  }
+
+  private static void runWithSlowKeys(Story story, Set<String> keys) {
+    story.faults.delay(request -> keys.contains(request.key()), 4_000, 5_000, 30_000);
+    story.world.run(30_000);
+  }
+
+  /** Each second, one of five nodes is killed or paused for 3 s. */
+  private static boolean missesInAStorm(long seed) {
+    Story story = new Story(seed, 16);
+    List.of("node-3", "node-4").forEach(story.rig::start);
+    story.world.run(4_000);
+    TimedWriters writers = new TimedWriters(story, 4);
+    story.world.run(4_000);
+    story.faults.noise(0.2, 3_000, 30_000);
+    for (int second = 0; second < 30; second++) {
+      Host host = story.world.pick(story.rig.running());
+      if (story.world.chance(0.5)) {
+        story.faults.crash(host, 3_000);
+      } else {
+        story.faults.pause(host, 3_000);
+      }
+      story.world.run(1_000);
+    }
+    return writers.stop().longestWaitMs > ACKNOWLEDGED_MS;
+  }
+}
