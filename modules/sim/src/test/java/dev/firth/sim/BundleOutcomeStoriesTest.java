@@ -257,6 +257,8 @@ final class BundleOutcomeStoriesTest {
     String verdict = VERDICTS + story.incarnation(0);
     story.world.run(5_000);
     Runnable goBack = store(story).backUp(record);
+    // A trimmed log of its own would give the old record away too.
+    story.faults.hold(Story.at(stage.coordinator, Step.DELETE), FOREVER);
     stage.acknowledged("trimmed");
     story.world.run(A_WHILE_MS);
     Write[] shares = stage.unrecorded();

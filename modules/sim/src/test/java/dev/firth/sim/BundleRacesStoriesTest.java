@@ -128,7 +128,10 @@ final class BundleRacesStoriesTest {
     story.rig.network().stall(stage.third.name(), coordinator.name(), 100);
     stage.sendToThirdAlone("alone");
     story.world.run(80);
-    story.rig.network().stall(coordinator.name(), stage.third.name(), 1_400);
+    story.rig.network().stall(coordinator.name(), stage.third.name(), 700);
+    // The rows must come before the owner gives them up, or reads the verdict.
+    story.faults.hold(request -> request.writes() && request.key().startsWith("verdicts/"), 1_000);
+    story.freeze(stage.idOf(coordinator));
     story.world.run(3_000);
 
     assertThat(story.count("heirs abort a bundle")).isPositive();
@@ -205,8 +208,12 @@ final class BundleRacesStoriesTest {
     Story story = stage.story;
     stage.coordinateAt(stage.second);
     story.rig.store().setLatency(1, 2);
+    // The doubling first calls every owner, which must be over before that link stalls.
+    story.faults.hold(request -> Step.of(request) == Step.HEAD, 400);
     new Admin(story.rig.clients()).doubleBuckets(Story.TABLE);
-    story.rig.network().stall(stage.second.name(), stage.third.name(), 900);
+    story.world.run(250);
+    story.faults.hold(request -> request.key().startsWith("letters/"), 1_400);
+    story.rig.network().stall(stage.second.name(), stage.third.name(), 1_400);
     Write[] shares = stage.sendToThirdAlone("alone");
     story.untilMarked("a table is doubled");
 

@@ -25,6 +25,7 @@ import static dev.firth.sim.Story.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.cluster.NodeStatus;
+import dev.firth.runtime.Futures;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
@@ -45,6 +46,22 @@ class DamageStoriesTest {
     story.world.run(A_WHILE_MS);
     assertShown(story, HEAD, "is missing");
     endWith(story, write);
+  }
+
+  @Stories
+  void aHeadThatOnlyAListShowsIsNotTakenForNoTable(long seed) {
+    Story story = new Story(seed, 1);
+    story.stopReaders();
+    // The head's mark and the list of names would each tell of the table too.
+    story.faults.hide(key -> key.contains("catalog/"), FOREVER);
+    Host newcomer = story.rig.start("node-3");
+    story.until(newcomer::started);
+
+    var load = Futures.enter(newcomer.loop(), () -> newcomer.node().writes().reload(Story.TABLE));
+    story.until(load::isDone);
+
+    assertThat(load.exceptionNow()).hasMessageContaining(HEAD + " is missing");
+    endWith(story);
   }
 
   @Stories

@@ -351,6 +351,20 @@ class HealthStoriesTest {
     story.end();
   }
 
+  @Stories
+  void anOwnerWithIdleCpuIsReplacedThoughEachOfItsStallsIsShort(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.writeFor(stream, 3_000);
+    Host old = story.owner(0);
+
+    story.faults.stutter(old, 170, 10, 20_000);
+    story.writeFor(stream, 15_000);
+
+    assertThat(story.owner(0)).isNotSameAs(old);
+    story.end();
+  }
+
   private static List<Host> grow(Story story, int nodes) {
     IntStream.range(3, nodes).forEach(i -> story.rig.start("node-" + i));
     story.world.run(6_000);

@@ -3,6 +3,7 @@ package dev.firth.sim;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.sim.check.Write;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.SimStore;
@@ -31,6 +32,19 @@ class IdCollectionTest {
     long checkpoints = ROUNDS * ROUND_MS / CHECKPOINT_EVERY_MS;
     assertThat((long) story.rig.store().keysUnder("ids/").size()).isLessThan(checkpoints / 2);
     story.end();
+  }
+
+  @Stories
+  void anHeirsPackStaysWhileTheSwapThatNamesItIsOnItsWay(long seed) {
+    Story story = new Story(seed, 1);
+    List<Stream> others = story.another("other", 16).subList(0, 3);
+    story.writeFor(others, 2_000);
+    Write last = Damages.dieWithAWriteInTheLog(story);
+    story.faults.hold(put -> put.writes() && put.key().equals(Damages.bucketKey(story)), 20_000);
+
+    story.writeFor(others, 20_000);
+
+    Damages.endWith(story, last, story.send(story.stream(0)));
   }
 
   @Test

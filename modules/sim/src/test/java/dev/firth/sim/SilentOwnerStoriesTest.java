@@ -85,6 +85,40 @@ class SilentOwnerStoriesTest {
     story.end();
   }
 
+  /** The owner goes on taking writes, but neither its calls nor its letters reach the committer. */
+  @Stories
+  void aReadingSaysNothingOfWhatItsOwnerAcknowledgesLater(long seed) {
+    Story story = new Story(seed, 16);
+    story.rig.store().setLatency(2, 4);
+    story.writeFor(IntStream.range(0, 16).mapToObj(story::stream).toList(), 4_000);
+    story.world.run(4_000);
+    Host silent = ownerBesideTheCommitter(story);
+    Host committer = story.committer();
+    List<Stream> streams =
+        IntStream.range(0, 16).mapToObj(b -> story.stream(b).via(story.owner(b).name())).toList();
+    story.faults.cut(silent.name(), committer.name(), FOREVER);
+    story.faults.hide(key -> key.startsWith("letters/"), FOREVER);
+    story.faults.hold(request -> Step.of(request) == Step.FREEZE, FOREVER);
+
+    Stream beside =
+        streams.get(
+            IntStream.range(0, 16)
+                .filter(b -> story.owner(b) == committer)
+                .findFirst()
+                .orElseThrow());
+    // Rows from just after a tick are overdue well before another.
+    long wallMs = story.world.wallMs();
+    story.world.run(Ticks.from(story.table.ref(), wallMs) - wallMs + 20);
+    Write first = story.write(beside);
+    for (int step = 0; !first.visible(); step++) {
+      assertThat(step).as("the log is read within ten seconds").isLessThan(100);
+      story.writeFor(List.of(beside), 100);
+    }
+    story.writeFor(streams, 4_000);
+
+    story.end();
+  }
+
   private static Host ownerBesideTheCommitter(Story story) {
     return IntStream.range(0, 16)
         .mapToObj(story::owner)

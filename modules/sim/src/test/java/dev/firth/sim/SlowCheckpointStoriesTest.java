@@ -41,4 +41,30 @@ class SlowCheckpointStoriesTest {
     assertThat(Damages.damage(story)).isEmpty();
     story.end();
   }
+
+  /** A slow trim goes on just after a checkpoint that no heartbeat has recorded yet. */
+  @Stories
+  void aSegmentStaysUntilAHeartbeatHasMovedTheReplayStart(long seed) {
+    Story story = new Story(seed, 1);
+    story.rig.store().setLatency(2, 4);
+    TimedWriters writers = new TimedWriters(story, 1);
+    story.world.run(1_000);
+    Host owner = story.owner(0);
+    String holdings = "holdings/" + story.incarnation(0);
+    story.faults.hold(
+        Story.at(owner, Step.DELETE).and(r -> r.key().startsWith(holdings)), Story.FOREVER);
+    story.world.run(12_000);
+    List<String> before = story.rig.store().keysUnder(holdings);
+    story.until(() -> !before.containsAll(story.rig.store().keysUnder(holdings)));
+    story.world.run(10);
+
+    story.faults.heal();
+    story.faults.hold(Story.at(owner, Step.HEARTBEAT), Story.FOREVER);
+    story.world.run(200);
+    story.faults.crash(owner, Story.FOREVER);
+    story.world.run(3_000);
+
+    writers.stop();
+    story.end();
+  }
 }

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Admin;
+import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
 import dev.firth.tables.Ticks;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** A bucket changes hands before its dead owner's last rows are committed. */
 class TailStoriesTest {
@@ -105,6 +108,69 @@ class TailStoriesTest {
       story.world.run(3_000);
       story.end();
     }
+  }
+
+  /** An heir and the committer both read the dead log, and the new owner's own flush is late. */
+  @Stories
+  void aDeadLogSaysNothingOfWhatTheNewOwnerAcknowledges(long seed) {
+    Story story = new Story(seed, 16);
+    story.rig.store().setLatency(2, 4);
+    // It comes back without buckets, and is then one of two nodes, so that it cannot give way.
+    story.rig.running().getLast().drain();
+    story.world.run(3_000);
+    List<Stream> streams = IntStream.range(0, 16).mapToObj(story::stream).toList();
+    story.writeFor(streams, 1_000);
+    Host spare = story.rig.start("node-2");
+    story.until(spare::started);
+    story.world.run(4_000);
+    int bucket =
+        IntStream.range(0, 16)
+            .filter(b -> story.owner(b) != story.committer())
+            .findFirst()
+            .orElseThrow();
+    List<Integer> theirs =
+        IntStream.range(0, 16).filter(b -> story.owner(b) == story.owner(bucket)).boxed().toList();
+    List<Write> last = streams.stream().map(story::send).toList();
+
+    String dead = story.incarnation(bucket);
+    story.faults.hold(request -> isDataOf(dead, request), 6_000);
+    story.until(() -> last.stream().allMatch(Write::acknowledged));
+    story.faults.crash(story.owner(bucket), FOREVER);
+    story.until(() -> theirs.stream().noneMatch(b -> story.incarnation(b).equals(dead)));
+
+    String heir = spare.node().status().self().id();
+    story.faults.hold(request -> isDataOf(heir, request), 9_000);
+    story.writeFor(streams, 9_000);
+
+    story.end();
+  }
+
+  /** The committer goes on asking the idle owner, which does not know that it has an heir. */
+  @Stories
+  void norDoesAnIdleOwnerThatIsFrozenUnawares(long seed) {
+    Story story = new Story(seed, 16);
+    story.rig.store().setLatency(2, 4);
+    story.writeFor(IntStream.range(0, 16).mapToObj(story::stream).toList(), 1_000);
+    Host spare = story.rig.start("node-3");
+    story.world.run(4_000);
+    Host old = story.owner(story.owner(0) == story.committer() ? 1 : 0);
+    Stream busy = story.stream(2);
+    story.writeFor(busy, 4_000);
+    long wallMs = story.world.wallMs();
+    story.world.run(Ticks.from(story.table.ref(), wallMs + 1_000) - wallMs - 1_000);
+
+    story.write(busy);
+    story.faults.hold(Story.at(old, Step.HEARTBEAT).or(Story.at(old, Step.READ_NODE)), 3_000);
+    story.faults.hold(Story.at(spare, Step.DATA), 3_000);
+    story.world.run(10);
+    story.freeze(old.node().status().self().id());
+    story.until(() -> IntStream.range(0, 16).noneMatch(b -> story.owner(b) == old));
+    IntStream.range(0, 16)
+        .filter(b -> story.owner(b) == spare)
+        .forEach(b -> story.send(story.stream(b).via(spare.name())));
+
+    story.world.run(3_000);
+    story.end();
   }
 
   /** Answers with the owner's last write, which no node can put in a file for so long. */
