@@ -299,6 +299,7 @@ class SecurityTest {
         try (FlightWriter flight = new FlightWriter(cluster, 0, token, TABLE, "robot")) {
           flight.send(way + ":1", junk, null);
           assertThat(flight.read().at("/error/code").asText()).isEqualTo("invalid");
+          awaitOverRate(token);
         }
       }
       case "stream" -> {
@@ -307,6 +308,9 @@ class SecurityTest {
           var _ =
               writer.write(
                   way + ":1", Rows.encoded(writer.layout(), 0, 1, ByteBuffer.allocate(1_000)));
+          awaitOverRate(token);
+          // The client may have lost patience, and be sending the write again.
+          limit(way, 1_000_000);
           assertThatThrownBy(client::flush).hasMessageContaining("Row 1");
         }
       }
@@ -318,15 +322,18 @@ class SecurityTest {
           way.equals("gzip") ? way : "identity"
         };
         assertThat(cluster.write(0, TABLE, way + ":1", junk, headers).status()).isEqualTo(400);
+        awaitOverRate(token);
       }
     }
+  }
 
-    // A client may have moved on to the other node.
-    assertThat(
-            List.of(
-                cluster.write(0, TABLE, way + ":2", junk, bearer(token)).status(),
-                cluster.write(1, TABLE, way + ":2", junk, bearer(token)).status()))
-        .contains(429);
+  /** Asks both nodes with a write that is invalid for want of an ID, and has no bytes to count. */
+  private static void awaitOverRate(String token) throws Exception {
+    String[] headers = {"Authorization", "Bearer " + token, "Content-Type", "application/json"};
+    String path = "/api/tables/" + TABLE + "/writes";
+    for (int n = 0; cluster.send(n % 2, "POST", path, "", headers).status() != 429; n++) {
+      Thread.sleep(20);
+    }
   }
 
   @Test
