@@ -14,7 +14,7 @@ from botocore.exceptions import ClientError
 from pyiceberg.table import Table
 
 from audit.upgrade import imports
-from audit.upgrade.cluster import BUCKET, PREFIX, Cluster, tries, wait_for
+from audit.upgrade.cluster import BUCKET, PREFIX, Cluster, head_key, tries, wait_for
 from audit.upgrade.ledger import Ledger, Row, Write
 from audit.upgrade.load import FILE_ROWS, catalog_path, property_change
 from audit.upgrade.releases import CURRENT
@@ -37,6 +37,7 @@ class Checks:
             self.rows,
             self.tags,
             self.repeats,
+            self.slow_search,
             self.repeated_files,
             self.new_writes,
             self.open_imports,
@@ -89,6 +90,14 @@ class Checks:
             list(pool.map(self._reuse_id, chosen[::7]))
         self._counts["added whole by a repeat"] = sum(n == len(w.rows) for w, n in added)
         self._counts["completed by a repeat"] = sum(0 < n < len(w.rows) for w, n in added)
+
+    def slow_search(self) -> None:
+        """Rows under an ID of 0.1.0 are sought in the table, which must end however slow it is."""
+        write = next(w for w in self._ledger.writes if w.table == CELLS.name and len(w.rows) > 2)
+        slow = {"kind": "SLOW", "fraction": 1, "delay_ms": 900, "key_part": head_key(CELLS.name)}
+        self._cluster.store.set_faults([slow])
+        self._reuse_id(write, reading=-2)
+        self._cluster.store.set_faults([])
 
     def repeated_files(self) -> None:
         """Today's `firth write` adds nothing to what an earlier one wrote under the same name."""
@@ -223,8 +232,8 @@ class Checks:
         write.parts = write.parts or parts
         return missing
 
-    def _reuse_id(self, write: Write) -> None:
-        others = [row | {"reading": -1} for row in write.rows]
+    def _reuse_id(self, write: Write, reading: int = -1) -> None:
+        others = [row | {"reading": reading} for row in write.rows]
         reply = self._cluster.answer("POST", f"/api/tables/{write.table}/writes", others, write.id)
         assert reply.json().get("error", {}).get("code") in ("id_reused", "conflict"), reply
 

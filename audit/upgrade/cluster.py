@@ -38,6 +38,10 @@ def wait_for(what: str, condition: Callable[[], object]) -> None:
     next(count for count in tries(what) if condition())
 
 
+def head_key(table: str) -> str:
+    return "catalog/tables/" + table.replace(".", "/")
+
+
 @dataclass(frozen=True)
 class Node:
     process: Process

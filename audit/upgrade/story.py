@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from enum import Enum
 
 from audit.upgrade.checks import Checks
-from audit.upgrade.cluster import PREFIX, Cluster, Node, wait_for
+from audit.upgrade.cluster import PREFIX, Cluster, Node, head_key, wait_for
 from audit.upgrade.ledger import Ledger
 from audit.upgrade.load import Load, catalog_path, create_tables, property_change
 from audit.upgrade.releases import CURRENT, Release
@@ -115,7 +115,7 @@ class Story:
         wait_for("a takeover", lambda: cluster.record(key)["state"] != "LIVE")
 
     def _begin_doubling(self) -> None:
-        cluster, head = self._cluster, _head(EVENTS.name)
+        cluster, head = self._cluster, head_key(EVENTS.name)
         buckets = len(cluster.record(head)["table"]["progress"]["offsets"])
         change = property_change({"firth.buckets": 2 * buckets})
         pool = ThreadPoolExecutor(1)
@@ -129,13 +129,13 @@ class Story:
         """Kills a new node with only some heads converted, and another while it recovers logs."""
         cluster = self._cluster
         cluster.say("killing new nodes in the middle of the upgrade")
-        old = cluster.record(_head(EVENTS.name))["format"]
-        self._refuse(_head(TRIPS.name), kind="CONFLICT")
+        old = cluster.record(head_key(EVENTS.name))["format"]
+        self._refuse(head_key(TRIPS.name), kind="CONFLICT")
         node = cluster.launch_node(CURRENT, "converting")
-        wait_for("a converted head", lambda: cluster.record(_head(EVENTS.name))["format"] > old)
+        wait_for("a converted head", lambda: cluster.record(head_key(EVENTS.name))["format"] > old)
         node.process.kill()
         assert cluster.record("roster")["upgrading"]
-        assert cluster.record(_head(TRIPS.name))["format"] == old
+        assert cluster.record(head_key(TRIPS.name))["format"] == old
         cluster.store.set_faults([])
         cluster.start_nodes(CURRENT, 1)
         cluster.call("GET", f"/api/tables/{TRIPS.name}/offsets?at=latest")
@@ -160,7 +160,3 @@ class Story:
 
     def _refuse(self, keys: str, kind: str = "SLOW_DOWN") -> None:
         self._cluster.store.set_faults([{"kind": kind, "fraction": 1, "key_part": PREFIX + keys}])
-
-
-def _head(table: str) -> str:
-    return "catalog/tables/" + table.replace(".", "/")

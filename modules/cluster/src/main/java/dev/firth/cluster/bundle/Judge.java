@@ -107,7 +107,7 @@ final class Judge {
       PendingWrite write, Map<Integer, Promise.Seen> seen) {
     Map<Integer, Map<Integer, List<Share>>> splits = new TreeMap<>();
     Repeats.Verdict worst = Repeats.Verdict.RETRY;
-    boolean known = true;
+    Map<Integer, Share> withoutDigest = new TreeMap<>();
     for (Promise.Seen each : seen.values()) {
       int buckets =
           each.digests().isEmpty()
@@ -116,22 +116,26 @@ final class Judge {
       int under = buckets == 0 ? requireNonNull(write.split).buckets() : buckets;
       List<Share> forms =
           splits.computeIfAbsent(under, _ -> split(write, under)).get(each.bucket() % under);
-      Repeats.Verdict verdict = forms == null ? Repeats.Verdict.OTHER_ROWS : compare(forms, each);
-      known &= verdict != null;
-      worst = verdict != null && verdict.compareTo(worst) > 0 ? verdict : worst;
+      if (forms != null && each.digests().isEmpty()) {
+        withoutDigest.put(each.bucket() % under, forms.getFirst());
+        continue;
+      }
+      Repeats.Verdict verdict =
+          forms == null
+              ? Repeats.Verdict.OTHER_ROWS
+              : table
+                  .repeats()
+                  .compare(layout(), forms.getFirst(), forms.getLast(), each.digests());
+      worst = verdict.compareTo(worst) > 0 ? verdict : worst;
     }
-    return known ? worst : null;
-  }
-
-  private Repeats.@Nullable Verdict compare(List<Share> forms, Promise.Seen seen) {
-    if (!seen.digests().isEmpty()) {
-      return table.repeats().compare(layout(), forms.getFirst(), forms.getLast(), seen.digests());
+    if (withoutDigest.isEmpty()) {
+      return worst;
     }
-    CompletableFuture<Boolean> found = table.hasRowsOf(forms.getFirst());
+    CompletableFuture<Boolean> found = table.hasRowsOf(List.copyOf(withoutDigest.values()));
     if (found.state() != CompletableFuture.State.SUCCESS) {
       return null;
     }
-    return found.resultNow() ? Repeats.Verdict.RETRY : Repeats.Verdict.NOT_FOUND;
+    return found.resultNow() ? worst : Repeats.Verdict.NOT_FOUND;
   }
 
   /** For each bucket under an N, its rows as they were sent and with their maps in order. */

@@ -8,6 +8,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Share;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,27 +17,34 @@ import java.util.concurrent.CompletableFuture;
  * duplicate only if its rows are found in the table. Each table has its own.
  */
 final class BareIds {
-  /** Long enough for the share that waits for an answer to come back for it. */
+  /** Long enough for the write that waits for an answer to come back for it. */
   private static final long KEEP_MS = 5_000;
 
-  private record Question(String id, int schemaId, int length, long digest) {}
+  private record Question(String id, int schemaId, int length, long digest) {
+    static Question about(Share share) {
+      return new Question(
+          share.id(), share.schemaId(), share.rows().remaining(), Digest.of(share.rows()));
+    }
+  }
 
   private final Context context;
   private final KnownTable known;
-  private final Map<Question, CompletableFuture<Boolean>> asked = new HashMap<>();
+  private final Map<List<Question>, CompletableFuture<Boolean>> asked = new HashMap<>();
 
   BareIds(Context context, KnownTable known) {
     this.context = context;
     this.known = known;
   }
 
-  CompletableFuture<Boolean> hasRowsOf(Share share) {
-    Question question =
-        new Question(
-            share.id(), share.schemaId(), share.rows().remaining(), Digest.of(share.rows()));
+  /**
+   * Whether the table has the rows of all these shares of one write. They get one answer, since
+   * searches take turns, and a first share's own answer could expire before the last had one.
+   */
+  CompletableFuture<Boolean> hasRowsOf(List<Share> shares) {
+    List<Question> question = shares.stream().map(Question::about).toList();
     CompletableFuture<Boolean> answer = asked.get(question);
     if (answer == null) {
-      answer = search(share.detached(), known.current());
+      answer = searchInTurn(shares, known.current());
       asked.put(question, answer);
       Futures.on(
           answer,
@@ -44,6 +52,17 @@ final class BareIds {
           _ -> asked.remove(question));
     }
     return answer;
+  }
+
+  private CompletableFuture<Boolean> searchInTurn(List<Share> shares, StreamTable table) {
+    CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
+    for (Share share : shares) {
+      Share copy = share.detached();
+      all =
+          all.thenCompose(
+              found -> found ? search(copy, table) : CompletableFuture.completedFuture(false));
+    }
+    return all;
   }
 
   private CompletableFuture<Boolean> search(Share share, StreamTable table) {

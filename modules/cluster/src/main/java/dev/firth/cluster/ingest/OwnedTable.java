@@ -306,8 +306,8 @@ public final class OwnedTable implements KnownTable.Owner {
   }
 
   /** See {@link BareIds}. */
-  public CompletableFuture<Boolean> hasRowsOf(Share share) {
-    return bareIds.hasRowsOf(share);
+  public CompletableFuture<Boolean> hasRowsOf(List<Share> shares) {
+    return bareIds.hasRowsOf(shares);
   }
 
   /** Why the table takes no writes on this node, if it does not. */
