@@ -69,6 +69,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 
 - [A review of bundles, and the removal of their safeguards](runs/review-of-bundles.md)
 - [Bundles under faults, from the clients' record](runs/bundles-under-faults.md)
+- [Upgrades of stores that the real releases filled](runs/upgrades-from-real-releases.md)
 
 **Bugs**
 
@@ -106,6 +107,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 
 - [A `written` question within its limits got 413](bugs/escaped-ids-refused.md)
 - [A repeat of a write of 0.1.0 got 503 for minutes after a doubling](bugs/first-release-repeat-after-doubling.md)
+- [A write of many keys under an ID of 0.1.0 was never answered](bugs/first-release-repeat-never-answered.md)
 - [A write that was sent once was called a duplicate](bugs/first-try-called-a-duplicate.md)
 - [An ID that ended in a space was two IDs](bugs/id-ending-in-a-space.md)
 - [A writer could make an ID that passed for another's](bugs/ids-with-one-hash.md)
