@@ -563,6 +563,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Which connections a client keeps, and when it leaves one](decisions/client-connections.md). *Its timeouts are superseded by [leaving only silent nodes](decisions/asking-for-room.md).*
 - [HTTP and Flight: threads, order and memory](decisions/http-and-flight.md)
 - [A spool on disk in both clients](decisions/spool.md)
+- [Spools that are hours offline, changes of keys, and other senders](runs/spools-keys-and-senders.md)
 - [Rows that do not fit](decisions/rows-that-do-not-fit.md)
 - [How the clients send rows that do not fit](decisions/typed-json.md)
 - [Compression and protobuf](decisions/compression-and-protobuf.md)
@@ -703,6 +704,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Release 0.1 under faults](runs/figures-0.1-faults.md)
 - [Release 0.1 on large clusters](runs/figures-0.1-scale.md)
 - [What an hour showed, and what moving buckets costs](runs/soak.md)
+- [An hour with retention and faults](runs/an-hour-with-retention.md)
 - [Runs of 0.2.0, and the limits that they missed](runs/runs-of-0.2.md)
 - [The known faults of 0.2.0, and what became of each](runs/known-faults-of-0.2.md)
 - [Rewriting the users' manual for a newcomer](decisions/manual-for-a-newcomer.md)
