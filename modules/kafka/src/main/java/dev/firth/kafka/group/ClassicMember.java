@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param assignment as the leader sent it
  */
 record ClassicMember(String id, Joined joined, ByteBuffer assignment) {
+  static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+
   /** An assignor that a member offers, with its subscription. The buffer is never moved. */
   record Protocol(String name, ByteBuffer metadata) {}
 
@@ -64,6 +66,16 @@ record ClassicMember(String id, Joined joined, ByteBuffer assignment) {
         return ConsumerProtocol.deserializeSubscription(bytes, (short) 0).topics().stream();
       } catch (SchemaException e) {
         throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
+      }
+    }
+
+    void requireWithinLimits() {
+      if (sessionTimeoutMs < GroupLimits.MIN_SESSION_MS
+          || sessionTimeoutMs > GroupLimits.MAX_SESSION_MS) {
+        throw Errors.INVALID_SESSION_TIMEOUT.exception();
+      }
+      if (tables.size() > GroupLimits.TABLES || protocols.size() > GroupLimits.ASSIGNORS) {
+        throw Errors.GROUP_MAX_SIZE_REACHED.exception();
       }
     }
 

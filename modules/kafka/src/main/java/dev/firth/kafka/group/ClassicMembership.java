@@ -1,14 +1,10 @@
 package dev.firth.kafka.group;
 
-import static java.util.Objects.requireNonNull;
+import static dev.firth.kafka.group.ClassicMember.NOTHING;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.kafka.group.ClassicMember.Joined;
-import dev.firth.kafka.group.ClassicMember.Protocol;
-import java.nio.ByteBuffer;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +17,6 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.GroupType;
@@ -51,8 +46,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class ClassicMembership implements Membership {
-  private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
-
   enum Phase {
     JOINING,
     SYNCING,
@@ -73,7 +66,7 @@ final class ClassicMembership implements Membership {
   private final Supplier<String> nonces;
   private final Room room;
 
-  private final Map<String, ClassicMember> members = new LinkedHashMap<>();
+  private final ClassicMembers members;
   private int generation;
   private Phase phase;
   private String protocolType;
@@ -82,7 +75,6 @@ final class ClassicMembership implements Membership {
 
   // The rest is only in memory. After a takeover every member's time starts again, and those that
   // were waiting ask again.
-  private final Map<String, Long> heardMs = new HashMap<>();
   private final Map<String, CompletableFuture<JoinGroupResponseData>> joining =
       new LinkedHashMap<>();
   private final Map<String, CompletableFuture<SyncGroupResponseData>> syncing =
@@ -103,15 +95,14 @@ final class ClassicMembership implements Membership {
     protocol = saved.protocol();
     leader = saved.leader();
     phaseBeganMs = clockMs.getAsLong();
-    saved.members().forEach(this::put);
+    members = new ClassicMembers(saved.members(), clockMs);
   }
 
   /** Null if it has never had a member. */
   @Nullable Saved save() {
     return generation == 0 && members.isEmpty()
         ? null
-        : new Saved(
-            generation, phase, protocolType, protocol, leader, List.copyOf(members.values()));
+        : new Saved(generation, phase, protocolType, protocol, leader, members.all());
   }
 
   CompletableFuture<JoinGroupResponseData> join(Sender sender, JoinGroupRequestData request) {
@@ -120,10 +111,10 @@ final class ClassicMembership implements Membership {
     String id = request.memberId();
     ClassicMember before =
         id.isEmpty()
-            ? withInstanceId(joined.instanceId())
+            ? members.withInstanceId(joined.instanceId())
             : offeredIds.containsKey(id) && joined.instanceId() == null
                 ? null
-                : require(id, joined.instanceId());
+                : members.require(id, joined.instanceId());
     requireFits(request.protocolType(), joined, before);
     if (id.isEmpty()) {
       if (before == null && members.size() + offeredIds.size() >= GroupLimits.MEMBERS) {
@@ -144,7 +135,7 @@ final class ClassicMembership implements Membership {
         Errors.GROUP_MAX_SIZE_REACHED);
     offeredIds.remove(id);
     protocolType = request.protocolType();
-    put(new ClassicMember(id, joined, before == null ? NOTHING : before.assignment()));
+    members.put(new ClassicMember(id, joined, before == null ? NOTHING : before.assignment()));
     if (before != null && !before.id().equals(id)) {
       return replace(before, id, joined, version);
     }
@@ -183,9 +174,9 @@ final class ClassicMembership implements Membership {
   public void remove(String memberId, @Nullable String instanceId) {
     if (offeredIds.remove(memberId) == null) {
       String id =
-          memberId.isEmpty() && withInstanceId(instanceId) instanceof ClassicMember named
+          memberId.isEmpty() && members.withInstanceId(instanceId) instanceof ClassicMember named
               ? named.id()
-              : require(memberId, instanceId).id();
+              : members.require(memberId, instanceId).id();
       removeAll(member -> member.id().equals(id));
     }
   }
@@ -198,7 +189,7 @@ final class ClassicMembership implements Membership {
   void describe(DescribedGroup group) {
     boolean stable = state() == GroupState.STABLE;
     group.setProtocolType(protocolType).setProtocolData(stable ? protocol : "");
-    for (ClassicMember member : members.values()) {
+    for (ClassicMember member : members.all()) {
       group
           .members()
           .add(
@@ -238,24 +229,17 @@ final class ClassicMembership implements Membership {
 
   @Override
   public Set<String> tables() {
-    return members.values().stream()
-        .flatMap(m -> m.joined().tables().stream())
-        .collect(Collectors.toSet());
+    return members.tables();
   }
 
   @Override
   public Optional<List<String>> tablesOf(String memberId) {
-    return Optional.ofNullable(members.get(memberId)).map(member -> member.joined().tables());
+    return members.tablesOf(memberId);
   }
 
   @Override
   public int assignedPartitions(String table) {
-    return members.values().stream()
-        .flatMap(ClassicMember::partitions)
-        .filter(partition -> partition.topic().equals(table))
-        .mapToInt(partition -> partition.partition() + 1)
-        .max()
-        .orElse(0);
+    return members.assignedPartitions(table);
   }
 
   /** While others join, members commit what they have read before they give their partitions up. */
@@ -282,13 +266,10 @@ final class ClassicMembership implements Membership {
         removeAll(
             member -> {
               boolean waits = joining.containsKey(member.id()) || syncing.containsKey(member.id());
-              boolean silent =
-                  nowMs - requireNonNull(heardMs.get(member.id()))
-                      > member.joined().sessionTimeoutMs();
               // A static member keeps its place through a rebalance, for as long as its session.
               boolean late =
                   overdue && (phase == Phase.SYNCING || member.joined().instanceId() == null);
-              return !waits && (silent || late);
+              return !waits && (members.isSilent(member) || late);
             });
     maybeEndJoining();
     return removed || generation != before;
@@ -302,7 +283,7 @@ final class ClassicMembership implements Membership {
     leader = leads ? id : leader;
     if (phase != Phase.STABLE
         || !before.joined().tables().equals(joined.tables())
-        || !electProtocol().equals(protocol)) {
+        || !members.electProtocol().equals(protocol)) {
       return awaitRebalance(id);
     }
     JoinGroupResponseData answer = joinAnswer(id);
@@ -316,19 +297,11 @@ final class ClassicMembership implements Membership {
   }
 
   private void requireFits(String type, Joined joined, @Nullable ClassicMember before) {
-    if (joined.sessionTimeoutMs() < GroupLimits.MIN_SESSION_MS
-        || joined.sessionTimeoutMs() > GroupLimits.MAX_SESSION_MS) {
-      throw Errors.INVALID_SESSION_TIMEOUT.exception();
-    }
-    if (joined.tables().size() > GroupLimits.TABLES
-        || joined.protocols().size() > GroupLimits.ASSIGNORS) {
-      throw Errors.GROUP_MAX_SIZE_REACHED.exception();
-    }
-    List<ClassicMember> others =
-        members.values().stream().filter(member -> !member.equals(before)).toList();
+    joined.requireWithinLimits();
+    boolean alone = members.stream().allMatch(member -> member.equals(before));
     if (type.isEmpty()
-        || (!others.isEmpty() && !type.equals(protocolType))
-        || joined.protocols().stream().noneMatch(offer -> allOffer(others, offer.name()))) {
+        || (!alone && !type.equals(protocolType))
+        || !members.shareAProtocol(joined, before)) {
       throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
     }
   }
@@ -368,7 +341,7 @@ final class ClassicMembership implements Membership {
       enter(Phase.STABLE);
       return;
     }
-    protocol = electProtocol();
+    protocol = members.electProtocol();
     leader = joining.containsKey(leader) ? leader : joining.keySet().iterator().next();
     enter(Phase.SYNCING);
     answerAll(joining, this::joinAnswer);
@@ -376,44 +349,14 @@ final class ClassicMembership implements Membership {
 
   private boolean onlyStaticMembersAreLate() {
     return phaseIsOverdue()
-        && members.values().stream()
+        && members.stream()
             .allMatch(m -> joining.containsKey(m.id()) || m.joined().instanceId() != null);
   }
 
   private void assign(List<SyncGroupRequestAssignment> assignments) {
-    Map<String, ByteBuffer> byMember = new HashMap<>();
-    assignments.forEach(
-        given -> byMember.put(given.memberId(), ByteBuffer.wrap(given.assignment())));
-    long growth =
-        members.values().stream()
-            .mapToLong(
-                m ->
-                    (long) byMember.getOrDefault(m.id(), NOTHING).remaining()
-                        - m.assignment().remaining())
-            .sum();
-    room.take(growth * 4 / 3, Errors.GROUP_MAX_SIZE_REACHED);
-    members.replaceAll(
-        (id, member) -> new ClassicMember(id, member.joined(), byMember.getOrDefault(id, NOTHING)));
+    members.assign(assignments, room);
     enter(Phase.STABLE);
     answerAll(syncing, this::syncAnswer);
-  }
-
-  /** Of the protocols that all members offer, the one that most of them prefer. */
-  private String electProtocol() {
-    Map<String, Boolean> common = new HashMap<>();
-    Map<String, Integer> votes = new LinkedHashMap<>();
-    for (ClassicMember member : members.values()) {
-      member.joined().protocols().stream()
-          .map(Protocol::name)
-          .filter(name -> common.computeIfAbsent(name, _ -> allOffer(members.values(), name)))
-          .findFirst()
-          .ifPresent(name -> votes.merge(name, 1, Integer::sum));
-    }
-    return Collections.max(votes.entrySet(), Map.Entry.comparingByValue()).getKey();
-  }
-
-  private static boolean allOffer(Collection<ClassicMember> some, String protocol) {
-    return some.stream().allMatch(member -> member.joined().metadata(protocol).isPresent());
   }
 
   private JoinGroupResponseData joinAnswer(String id) {
@@ -425,7 +368,7 @@ final class ClassicMembership implements Membership {
             .setLeader(leader)
             .setMemberId(id);
     if (id.equals(leader)) {
-      for (ClassicMember member : members.values()) {
+      for (ClassicMember member : members.all()) {
         answer
             .members()
             .add(
@@ -442,7 +385,7 @@ final class ClassicMembership implements Membership {
     return new SyncGroupResponseData()
         .setProtocolType(protocolType)
         .setProtocolName(protocol)
-        .setAssignment(Utils.toArray(requireNonNull(members.get(id)).assignment()));
+        .setAssignment(Utils.toArray(members.require(id, null).assignment()));
   }
 
   private byte[] metadata(ClassicMember member) {
@@ -454,7 +397,7 @@ final class ClassicMembership implements Membership {
       Map<String, CompletableFuture<T>> waiting, Function<String, T> answer) {
     waiting.forEach(
         (id, future) -> {
-          heardMs.put(id, clockMs.getAsLong());
+          members.hear(id);
           future.complete(answer.apply(id));
         });
     waiting.clear();
@@ -468,44 +411,19 @@ final class ClassicMembership implements Membership {
   private boolean phaseIsOverdue() {
     long tookMs = clockMs.getAsLong() - phaseBeganMs;
     return phase != Phase.STABLE
-        && members.values().stream().allMatch(m -> tookMs > m.joined().rebalanceTimeoutMs());
+        && members.stream().allMatch(m -> tookMs > m.joined().rebalanceTimeoutMs());
   }
 
   private void hear(String id, @Nullable String instanceId, int itsGeneration) {
-    ClassicMember member = require(id, instanceId);
+    ClassicMember member = members.require(id, instanceId);
     if (itsGeneration != generation) {
       throw Errors.ILLEGAL_GENERATION.exception();
     }
-    heardMs.put(member.id(), clockMs.getAsLong());
-  }
-
-  private ClassicMember require(String id, @Nullable String instanceId) {
-    ClassicMember member = members.get(id);
-    if (member != null && (instanceId == null || instanceId.equals(member.joined().instanceId()))) {
-      return member;
-    }
-    throw (withInstanceId(instanceId) == null
-            ? Errors.UNKNOWN_MEMBER_ID
-            : Errors.FENCED_INSTANCE_ID)
-        .exception();
-  }
-
-  private @Nullable ClassicMember withInstanceId(@Nullable String instanceId) {
-    return instanceId == null
-        ? null
-        : members.values().stream()
-            .filter(m -> instanceId.equals(m.joined().instanceId()))
-            .findFirst()
-            .orElse(null);
-  }
-
-  private void put(ClassicMember member) {
-    members.put(member.id(), member);
-    heardMs.put(member.id(), clockMs.getAsLong());
+    members.hear(member.id());
   }
 
   private boolean removeAll(Predicate<ClassicMember> test) {
-    List<ClassicMember> gone = members.values().stream().filter(test).toList();
+    List<ClassicMember> gone = members.stream().filter(test).toList();
     gone.forEach(member -> drop(member.id(), Errors.UNKNOWN_MEMBER_ID));
     if (!gone.isEmpty()) {
       rebalance();
@@ -515,7 +433,6 @@ final class ClassicMembership implements Membership {
 
   private void drop(String id, Errors why) {
     members.remove(id);
-    heardMs.remove(id);
     Stream.of(joining.remove(id), syncing.remove(id))
         .filter(Objects::nonNull)
         .forEach(waiting -> waiting.completeExceptionally(why.exception()));
