@@ -611,6 +611,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 **Runs**
 
 - [Kafka's producers, beside Kafka, Flink and Iceberg](runs/kafka-producers.md)
+- [Kafka's producers and followers, on an idle machine](runs/kafka-and-followers-on-an-idle-machine.md)
 - [A review of followers and Kafka's protocol](runs/review-of-followers-and-kafka.md)
 - [Followers and Kafka clients, recorded under faults](runs/recorded-followers-and-kafka.md)
 - [The audit of followers, groups and producers](runs/audit-of-feeds.md)
