@@ -20,8 +20,13 @@ Node, store and clients had four cores of a machine at a load of 100 to 400, so 
 | Budget | `call`, 40 s | Up | 1 | 161 |
 | Budget | `all`, 110 s, with a dump after each full collection | Up. A dump showed the copies of a JSON string. | 9 | 322 |
 | Budget | `write --alone` | Of 170 kinds, 162 were taken. Six exceed protobuf's limit, and were told so. **Two were told to retry.** | 3 | 337 |
+| Both fixed | Those two, alone | Taken | 0 | |
+| Both fixed | `all`, 90 s | Up | 14 | 341 |
+| Both fixed | `followers --mb 8`, 40 s | Up | 47 | 343 |
+| Both fixed | `all --nodes 3`, 40 s | All up | 3 | 261 |
 
-Every node that stayed up had all its acknowledged rows. In the floods most large requests were told to retry, and so was every read of a whole table.
+Every node that stayed up had all its acknowledged rows. In the floods most large requests were told to retry, and so were most HTTP followers and nearly every read of a whole table.
+`tests/test_heap.py` sends one burst of each kind. It passed five times of five, and was not run on the old code.
 
 My first five runs ended no node of the old code, though full collections left up to 439 MiB. Their followers mostly asked for offsets that did not exist, their clients starved the node of CPU, and its pools were sized for four cores.
 So this load never repeated the earlier crash with writers and followers alone. It took all kinds together.
