@@ -68,6 +68,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 **Runs**
 
 - [A review of bundles, and the removal of their safeguards](runs/review-of-bundles.md)
+- [The simulation's last check before 0.4.0](runs/last-seeds-of-0.4.md)
 - [Bundles under faults, from the clients' record](runs/bundles-under-faults.md)
 - [Upgrades of stores that the real releases filled](runs/upgrades-from-real-releases.md)
 
