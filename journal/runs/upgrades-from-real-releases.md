@@ -10,12 +10,13 @@ The stores that the tests kept were written by each release's code inside one te
 Twelve HTTP writers send one key or twelve, under numbered and free-form IDs, to three tables, one of them partitioned. Under that load the release tags, changes columns, doubles buckets (from 0.2.0), runs `firth write`, commits four imports and leaves four open.
 Today's code then takes the same load, and `checks.py` looks at rows, offsets, tags, repeats, imports, compaction, followers, Kafka, erasure and collection.
 
-The machine was overloaded throughout, so the runs say nothing about time limits. Each row is one run, on code from before the fix.
+The machine was overloaded throughout, so the runs say nothing about time limits. Each row is one run. Only the drain of 0.1.0 ran after the fix.
 
 | Releases and endings | Writes | Unanswered | Of those: absent; in part | Result |
 |---|---|---|---|---|
 | 0.1.0, paused and woken later | | | | Held up to the followers' check, which was wrong (below) |
 | 0.1.0, killed; new nodes killed during the upgrade | | | | Rows and tags held. **A reused ID got no answer.** |
+| 0.1.0, drained | 2,868 | 12 | 12; 0 | Held |
 | 0.2.0, drained | 2,598 | 12 | 11; 1 | Held |
 | 0.2.0, killed during a doubling | 4,421 | 12 | 9; 0 | Held |
 | 0.2.0, paused and woken later | 6,602 | 9 | 6; 0 | Held |
