@@ -79,8 +79,13 @@ final class Lane {
     List.of(unfinished, sent, waiting).forEach(Deque::clear);
   }
 
+  /** Whether it has writes that it has neither sent nor asked room for. */
+  boolean hasUnsent() {
+    return !waiting.isEmpty() && ask == null;
+  }
+
   boolean wantsToSend(long nowMs) {
-    return !waiting.isEmpty() && ask == null && nowMs >= resumeAtMs;
+    return hasUnsent() && nowMs >= resumeAtMs;
   }
 
   /** Whether it has a grant that is new enough to be held for a better connection. */
