@@ -183,7 +183,7 @@ final class MessageCodec {
   }
 
   private static void putPromise(ByteBuf out, Promise promise) {
-    out.writeLong(promise.token()).writeLong(promise.wallMs()).writeInt(promise.lingerMs());
+    out.writeLong(promise.token()).writeLong(promise.wallMs());
     out.writeBoolean(promise.full()).writeBoolean(promise.doubled());
     putList(out, promise.moved(), ByteBuf::writeInt);
     putOptional(out, promise.refusal(), MessageCodec::putJson);
@@ -194,7 +194,6 @@ final class MessageCodec {
     return new Promise(
         all.getLong(),
         all.getLong(),
-        all.getInt(),
         flag(all),
         flag(all),
         list(all, ByteBuffer::getInt),

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param token what the rows must come with, or 0 if the owner has reserved nothing and takes none
  * @param wallMs the bundle's time must be later than this
- * @param lingerMs what the owner asks of its own senders, by how short of CPU it is
  * @param full the owner has no room, which the coordinator must first ask for
  * @param doubled the table has more buckets than the proposal says
  * @param moved the buckets that this node does not own
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 public record Promise(
     long token,
     long wallMs,
-    int lingerMs,
     boolean full,
     boolean doubled,
     List<Integer> moved,
@@ -70,13 +68,12 @@ public record Promise(
   }
 
   public static Promise refusing(Answer.Refusal refusal) {
-    return new Promise(0, 0, 0, false, false, List.of(), refusal, List.of());
+    return new Promise(0, 0, false, false, List.of(), refusal, List.of());
   }
 
   /** From a node that owns none of a proposal's buckets. */
   public static Promise notOwning(Proposal proposal) {
     return new Promise(
-        0,
         0,
         0,
         false,

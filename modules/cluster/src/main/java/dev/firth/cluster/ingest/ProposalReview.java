@@ -32,7 +32,7 @@ final class ProposalReview {
 
   Promise trial() {
     List<Promise.Finding> findings = proposal.writes().stream().map(this::find).toList();
-    return new Promise(0, 0, 0, false, doubled, List.copyOf(moved), null, findings);
+    return new Promise(0, 0, false, doubled, List.copyOf(moved), null, findings);
   }
 
   /** Reserves the part, with the IDs that are at home here, if any write may be logged. */
@@ -59,7 +59,6 @@ final class ProposalReview {
     return new Promise(
         reserved ? part.token : 0,
         part.stampMs - 1,
-        table.admission().backlog().lingerMs(),
         full,
         doubled,
         List.copyOf(moved),

@@ -58,7 +58,6 @@ final class MessageCodecTest {
             new Promise(
                 3,
                 4,
-                11,
                 true,
                 false,
                 List.of(5),
