@@ -26,6 +26,9 @@ final class DecodedColumn {
   final Bytes defs;
   final Bytes reps;
 
+  /** Whether every level has a value, so that none need be counted. */
+  private boolean hasNoNulls;
+
   /** How many levels, and how many bytes of values, have been moved out. */
   private int movedLevels;
 
@@ -50,6 +53,8 @@ final class DecodedColumn {
       throw new IllegalArgumentException(
           "The pages of " + leaf.path() + " do not match the footer");
     }
+    column.hasNoNulls =
+        Levels.countHighest(column.defs, 0, column.defs.size(), leaf.maxDef()) == chunk.levels();
     return column;
   }
 
@@ -130,7 +135,10 @@ final class DecodedColumn {
 
   /** The end of the values of some levels, of which the first starts at the given index. */
   int endOfValues(int at, int fromLevel, int toLevel) {
-    int present = Levels.countHighest(defs, fromLevel, toLevel, leaf.maxDef());
+    int present =
+        hasNoNulls
+            ? toLevel - fromLevel
+            : Levels.countHighest(defs, fromLevel, toLevel, leaf.maxDef());
     int end = at + present * leaf.width();
     for (int i = 0; i < present && leaf.width() == 0; i++) {
       end = endOfValue(end);
