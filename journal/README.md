@@ -63,6 +63,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Bundles in the place of rounds](decisions/bundles.md): a pipelined two-phase commit, decided by the logs
 - [Clients send a write whole](decisions/clients-send-writes-whole.md): and a coordinator splits it
 - [Cheaper bundles](decisions/cheaper-bundles.md)
+- [One budget of calls for a node's bundles, and other tries at `fleet-gateways`](decisions/pace-of-bundles.md)
 - [Keeping the 15 s for bundles](decisions/bundles-in-trouble.md)
 
 **Runs**

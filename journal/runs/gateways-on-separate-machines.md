@@ -56,3 +56,29 @@ Before run 1, coordinators had also been made to pause for longer while an owner
 Before 0.2.0, 71afd3cc ran `fleet` for 180 s with the same faults and imports, on 70 such nodes and 95 more machines. It took 1,501 MB/s, and rows were visible in 7.2 s.
 Acks took 0.43 s at the median, 2.5 s at p99 and 29.9 s at most. None of 365 million rows was lost, and no healthy node was replaced. It made 1,700 puts a second.
 A third of that load on 20 nodes (d22d8399) kept every promise, with acks of up to 7.1 s. Release 0.1 took 28 s to make rows visible, and gave up 147,262 writes.
+
+## The release's runs
+
+Two questions were left. Does the load without gateways keep the 15 s when no process of the store stalls? And do gateways fit, now that [a node's bundles share one budget of calls](../decisions/pace-of-bundles.md)?
+
+**No, and no.** Each ran once at 34be2c52, on a new cluster of the same size and with the same faults. Neither counts: the nodes waited for a core two to three times as long as they ran.
+
+| | 7: no gateways | 8: all |
+|---|---|---|
+| Taken, MB/s | 1,502 | 1,166 |
+| Rows checked; lost or doubled | 330 million; 0 | 252 million; 0 |
+| Robots' ack: p50, p99, longest | 0.44, 2.75, 12.0 s | 1.15, 9.3, **27.4 s** |
+| Gateways' ack: p50, longest | | 24, **90 s** |
+| Writes shed or given up | 0 | **386,083** |
+| Visible: p99, longest | 4.7, **11.3 s** | 10.0, **18.3 s** |
+| Nodes replaced, besides those that were struck | 0 | 0 |
+| Node cores; those that they waited for | 28.8; 62.4 | 36.9; 107.3 |
+| Each import of 45 GB | 45 to 57 s | 51 to 71 s |
+
+Run 7 missed narrowly. One table of 300 was late, when the seven nodes died. The acks above are those of the timed part: in the last 16 s of the warm-up, six writes to the two busiest tables also broke the 15 s. The two that the report names waited 15.2 and 15.5 s.
+
+Run 8 took less than run 6. Its nodes began to fall behind at about half of the load. The hosts differed, so one run cannot say whether the new pace of bundles made it worse, but it did not help enough.
+When the load had ended, the nodes still made up to 130 moves in 10 s, and gateways' writes went on being turned away for half a minute. A write of many keys waits for every move in its table, and its backlog then makes owners look full.
+That this is a loop is an inference from the logs. Two things to try: let a planned move hand over a tail, as a takeover does, so that it need not wait for a commit; or keep a gateway's table on fewer owners.
+
+In run 7, one committer read the log of a live node, found its holdings missing, and logged "The store is damaged". It went on, and every row was right. Probably the owner had just replaced that object; I did not trace it.
