@@ -36,7 +36,7 @@ On real nodes, with other work on the machine, one run of the burst that had col
 
 All that was offered was taken, with 0.85 cores of protocol work and 98 puts a second.
 
-The other workloads of gateways, once each, are in [performance.md](../../docs/performance.md#gateways). With rounds, `steady` had a median of 0.95 s and `bytes` took 117 of its 250 MB/s.
+The other workloads of gateways, once each, are in [performance.md](../runs/figures-before-0.4.md#gateways). With rounds, `steady` had a median of 0.95 s and `bytes` took 117 of its 250 MB/s.
 `pause` fell from 88 s to 5.9 s, which misses the goal of 5 s.
 
 **At full size it misses.** One run of `fleet-gateways` on 32 cores, with nothing else on them, took 1,338 MB/s and broke the 15 s in 13 tables. The nodes waited for 11 cores while they used 14.9,

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`firth write`, imports and `firth scan` took 2 to 14 times the CPU of pyarrow or Polars. Today's figures are in the [manual](../../docs/performance.md#commands-that-read-and-write-files).
+`firth write`, imports and `firth scan` took 2 to 14 times the CPU of pyarrow or Polars. Today's figures are in the [manual](../runs/figures-before-0.4.md#commands-that-read-and-write-files).
 Those here are single runs on one core of a busy machine, in CPU seconds with the start, on ten columns of telemetry. Equal runs differed by up to 30%. A star marks a run under async-profiler, which adds about half a second or more.
 
 | | Before | Straight into rows, and pages checked by length | Then less garbage, and one reading | pyarrow |

@@ -69,7 +69,7 @@ Making the leader wait was not tried, as one slow consumer would then hold up ot
 
 ## Results
 
-They are in [performance.md](../../docs/performance.md#catching-up). The goal is met when a table's buckets are read together, and for a table whose rows are in one bucket, at 327 and 405 MB/s per core. It is missed in these cases:
+They are in [performance.md](../runs/figures-before-0.4.md#catching-up). The goal is met when a table's buckets are read together, and for a table whose rows are in one bucket, at 327 and 405 MB/s per core. It is missed in these cases:
 
 - One bucket of 64 alone, which fetches five times its bytes.
 - A node's first pass, while the code is being compiled: 159 MB/s per core, with small writes beside it.

@@ -48,7 +48,7 @@ Real nodes, one run each, on three cores of a busy machine. These manifests were
 | 1 million | 98,304 | 30 s | 2 s | 22 s | 1.4 GB of 4 |
 | 10 million | 327,680 | 173 s | 2 s | 23 s | 0.6 GB of 1 |
 
-`OldTableCosts` uses Firth's own manifests, which a root must copy. Each day adds and drops 163,840 files. The second day's figures are in [the manual](../../docs/performance.md#old-tables), and do not grow with the table.
+`OldTableCosts` uses Firth's own manifests, which a root must copy. Each day adds and drops 163,840 files. The second day's figures are in [the manual](../runs/figures-before-0.4.md#old-tables), and do not grow with the table.
 What does grow is paid once: with 10 million files the first root took 106 s of CPU, and the first collection that had suspects took 41 s and 1,332 gets to index the manifests and their copies. A table that grows under this release pays both a day at a time.
 
 The index accounts for the gains in retention and collection, and the shared copies for that of the root. The copies also keep an expired root from making every file a suspect.

@@ -6,13 +6,13 @@ The manual of 0.2.0 had these tables. [The known faults](known-faults-of-0.2.md)
 
 | Limit | Where | What happened |
 |---|---|---|
-| 15 s | [1.5 GB/s on 70 two-core nodes](../../docs/performance.md#on-separate-machines), of which one was paused and eight were killed | Writes to one of 300 tables waited longer, up to 29.9 s. Its likely causes are fixed, and the run has not been repeated. |
-| 15 s | [1.5 GB/s on one machine that it filled](../../docs/performance.md#under-faults), with the hottest node killed | Writes waited 16 s in the one run of three whose nodes were starved of CPU |
+| 15 s | [1.5 GB/s on 70 two-core nodes](../runs/figures-before-0.4.md#on-separate-machines), of which one was paused and eight were killed | Writes to one of 300 tables waited longer, up to 29.9 s. Its likely causes are fixed, and the run has not been repeated. |
+| 15 s | [1.5 GB/s on one machine that it filled](../runs/figures-before-0.4.md#under-faults), with the hottest node killed | Writes waited 16 s in the one run of three whose nodes were starved of CPU |
 | 15 s | [The audit](../../audit/README.md), when three of four nodes failed within 5 s | In two of five runs, stock writers that give each node 2.5 s waited too long: Flight up to 17.5 s, and HTTP 15.6 s |
 | Both | [The audit](#runs-of-the-audit) with `--cuts`, on CPUs that other audits had filled | Rows took 35 s to be visible and writes waited 61 s, some before any cut. The cause is not known. |
 | 15 s | The same run, during two cuts between nodes | A stock Flight writer that repeated writes from before several doublings waited 32 s. It left each node after 2.5 s, and answers took 3 to 8 s. |
 | 10 s | [Two of 100,000 simulated seeds](#seeds-that-failed) | In both, a clock had jumped before the fault |
-| 10 s | [1,000 nodes](../../docs/performance.md#1000-nodes), when a store process stalled for 5 s | Rows of two tables took 10.8 s. With a store machine that stayed too slow for its load, the whole cluster stopped taking writes. |
+| 10 s | [1,000 nodes](../runs/figures-before-0.4.md#1000-nodes), when a store process stalled for 5 s | Rows of two tables took 10.8 s. With a store machine that stayed too slow for its load, the whole cluster stopped taking writes. |
 | Both | The simulation's `store-cut`: a third of 18 full nodes with 3,000 tables fail at once | Rows took 23 s to be visible, and writes waited over 30 s |
 
 ## Runs of the audit
