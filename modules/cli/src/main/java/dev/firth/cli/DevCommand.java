@@ -93,9 +93,14 @@ final class DevCommand implements Callable<Integer> {
 
         For other shells:
 
-          export FIRTH_URL=%1$s AWS_ACCESS_KEY_ID=%3$s AWS_SECRET_ACCESS_KEY=%4$s
+          export FIRTH_URL=%1$s AWS_ACCESS_KEY_ID=%3$s AWS_SECRET_ACCESS_KEY=%4$s AWS_ENDPOINT_URL=%5$s AWS_REGION=%6$s
         """
             .formatted(
-                url, dir.toAbsolutePath(), info.store().accessKey(), info.store().secretKey());
+                url,
+                dir.toAbsolutePath(),
+                info.store().accessKey(),
+                info.store().secretKey(),
+                info.store().endpoint(),
+                info.store().region());
   }
 }

@@ -26,6 +26,14 @@ public final class Conditions {
   private static final Pattern NULL_TEST =
       Pattern.compile("(?i)\\s*([^=<>]+?)\\s+is\\s+(not\\s+)?null\\s*");
   private static final Pattern OPERATOR_START = Pattern.compile("[=<>!]");
+
+  /**
+   * An unquoted value that looks like more conditions, or begins with another kind of quote. Read
+   * as text, it would make {@code =} true of no row, and {@code !=} of every row.
+   */
+  private static final Pattern AMBIGUOUS =
+      Pattern.compile("(?is)[\"\\p{Pi}].*|.*([=<>]|\\s(and|or)\\s).*");
+
   private static final Pattern FINER_THAN_MICROS = Pattern.compile("\\.\\d{6}0*[1-9]");
 
   /** Iceberg's Java library puts UUIDs in the order of signed numbers, and not of their bytes. */
@@ -125,6 +133,11 @@ public final class Conditions {
     if (!quoted && parts.group(4).matches("(?i)(null)?")) {
       throw new IllegalArgumentException(
           "%s compares with no value. Write 'is null' or 'is not null', or put text in single quotes"
+              .formatted(condition));
+    }
+    if (!quoted && AMBIGUOUS.matcher(parts.group(4)).matches()) {
+      throw new IllegalArgumentException(
+          "The value in %s is ambiguous. Give each condition by itself, and put the value in single quotes"
               .formatted(condition));
     }
     String value = quoted ? parts.group(4).replace("''", "'") : parts.group(4);

@@ -35,13 +35,6 @@ final class ErasureApi implements ApiHandler {
   private static final int MAX_BODY_BYTES = 16 << 10;
   private static final int LISTED = 100;
 
-  /**
-   * An unquoted value that looks like more conditions, or begins with another kind of quote. Read
-   * as text, it would make {@code !=} true of every row.
-   */
-  private static final Pattern AMBIGUOUS =
-      Pattern.compile("(?is)[^=<>]*+[=<>]++\\s*+(?!')([\"\\p{Pi}].*|.*([=<>]|\\s(and|or)\\s).*)");
-
   private final Context context;
   private final TableErasures history;
   private final Consumer<TableName> wakeTender;
@@ -209,13 +202,7 @@ final class ErasureApi implements ApiHandler {
       throw invalid("'where' is a list of at least one condition, such as [\"robot=17\"]");
     }
     List<String> conditions = where.valueStream().map(JsonNode::asText).toList();
-    for (String condition : conditions) {
-      if (AMBIGUOUS.matcher(condition).matches()) {
-        throw invalid(
-            "The value in %s is ambiguous. Give each condition by itself, and put the value in single quotes"
-                .formatted(condition));
-      }
-    }
+
     try {
       return new Conditions(schema, conditions).terms();
     } catch (IllegalArgumentException e) {

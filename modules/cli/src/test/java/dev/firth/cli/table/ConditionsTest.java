@@ -20,6 +20,9 @@ class ConditionsTest {
       strings = {
         "name='a' OR name='b'",
         "name='a' AND n=5",
+        "name=a and n>3",
+        "name=a or b",
+        "name=\"a\"",
         "name!=",
         "name > ",
         "name != NULL",
@@ -37,7 +40,7 @@ class ConditionsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "null"})
+  @ValueSource(strings = {"", "null", "a and n>3"})
   void inQuotesTheseAreText(String value) {
     assertThat(filter("name='" + value + "'")).contains('"' + value + '"');
   }
