@@ -721,6 +721,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [`fleet` and gateways after the work on failover](runs/fleet-and-gateways-after-failover.md)
 - [`fleet`, `fleet-gateways` and `fleet-kill` at 7d1cb8c5](runs/fleet-at-7d1cb8c5.md)
 - [Figures before 0.4.0](runs/figures-before-0.4.md): commands, imports, write IDs, old tables, faults and 1,000 nodes.
+- [The timed runs of release 0.4.0](runs/figures-of-0.4.md)
 - [The fleet with gateways, on 70 small machines](runs/gateways-on-separate-machines.md)
 - [The reproductions of earlier bugs, run before release 0.4](runs/reproductions-before-0.4.md)
 - [A newcomer's trial of the manual of 0.4](runs/newcomer-trial-of-0.4.md)
