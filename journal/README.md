@@ -725,3 +725,4 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [The fleet with gateways, on 70 small machines](runs/gateways-on-separate-machines.md)
 - [The reproductions of earlier bugs, run before release 0.4](runs/reproductions-before-0.4.md)
 - [A newcomer's trial of the manual of 0.4](runs/newcomer-trial-of-0.4.md)
+- [An independent check of 0.4 under faults](runs/independent-check-of-0.4.md)
