@@ -726,3 +726,4 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [The reproductions of earlier bugs, run before release 0.4](runs/reproductions-before-0.4.md)
 - [A newcomer's trial of the manual of 0.4](runs/newcomer-trial-of-0.4.md)
 - [An independent check of 0.4 under faults](runs/independent-check-of-0.4.md)
+- [A review of the last changes before 0.4.0](runs/review-before-0.4.md)
