@@ -42,6 +42,12 @@ def retried(call: Callable[[], Any]) -> Any:
     return eventually(attempt, "an answer from the coordinator", 120)
 
 
+def all_groups(admin: AdminClient) -> list[str] | None:
+    """The groups' names, or None if a node did not answer."""
+    listed = admin.list_consumer_groups().result()
+    return None if listed.errors else [each.group_id for each in listed.valid]
+
+
 def group_offset(cluster: DevCluster, table: str, commit: int | None = None) -> int:
     """A group's offset in partition 0, after any commit by a client that is no member."""
     with contextlib.closing(kafka.Consumer(connection(cluster) | {"group.id": table})) as client:
@@ -122,9 +128,9 @@ def test_members_share_a_table_and_read_each_row_once(
             assert second.numbers
 
             admin = AdminClient(connection(cluster))
-            listed = admin.list_consumer_groups().result().valid
-            assert [each.group_id for each in listed].count(table) == 1
-            assert len(admin.describe_consumer_groups([table])[table].result().members) == 2
+            assert retried(lambda: all_groups(admin)).count(table) == 1
+            found = retried(lambda: admin.describe_consumer_groups([table])[table].result())
+            assert len(found.members) == 2
 
 
 def test_kcat_resumes_where_its_group_stopped(cluster: DevCluster, table: str) -> None:
