@@ -135,7 +135,10 @@ final class SpooledWriterTest {
       assertThatThrownBy(() -> IntStream.range(0, 200).forEach(_ -> ids.add(writer.write(ROW))))
           .hasMessageContaining("is full");
       File[] files = folder.resolve("t.full").toFile().listFiles();
-      assertThat(Stream.of(files).mapToLong(File::length).sum()).isBetween(3900L, 4000L);
+      // Room stays unused for the write that did not fit, and for the spool's bookkeeping.
+      long writeBytes = writer.pendingBytes() / ids.size();
+      assertThat(Stream.of(files).mapToLong(File::length).sum())
+          .isBetween(3900L - writeBytes, 4000L);
       assertThat(writer.pendingBytes()).isBetween(3400L, 4000L);
       assertThatThrownBy(() -> writer.flush(Duration.ZERO))
           .hasMessageContaining("still in the spool");
