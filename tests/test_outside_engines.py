@@ -187,6 +187,26 @@ def test_spark_creates_inserts_and_deletes(cluster: DevCluster, table: str) -> N
         assert [row.n for row in rows] == expected
 
 
+def test_sparks_statements_keep_arriving_rows_or_are_refused(
+    cluster: DevCluster, table: str
+) -> None:
+    cluster.catalog().create_table(table, SCHEMA, properties=STREAMING)
+    name = f"firth.{table}"
+    with spark_session(cluster) as spark, streaming(cluster, table) as written:
+        cluster.read(table, 3)
+        with pytest.raises(Exception, match="may have arrived while it ran"):
+            spark.sql(f"INSERT OVERWRITE {name} SELECT * FROM {name} WHERE n > 0")
+        with pytest.raises(Exception, match="may have arrived while it ran"):
+            spark.table(name).where("n > 0").writeTo(name).overwritePartitions()
+        spark.sql(f"UPDATE {name} SET n = -2 WHERE n = 0")
+        spark.sql(
+            f"MERGE INTO {name} t USING (SELECT 1 AS n) s ON t.n = s.n "
+            "WHEN MATCHED THEN UPDATE SET n = -1"
+        )
+
+    assert numbers(cluster, table, len(written)) == [-2, -1, *written[2:]]
+
+
 def test_sparks_report_of_a_scan_for_a_change_holds_compaction_until_its_commit(
     cluster: DevCluster, table: str
 ) -> None:

@@ -199,7 +199,12 @@ final class Engine implements TableOperations {
 
   /** Sends the part of Iceberg's scan report that the catalog reads. */
   void reportScanOf(int fieldId, Access access) {
-    byte[] body = Json.write(Map.of("projected-field-ids", List.of(1, fieldId)));
+    reportScanOf(fieldId, access, Map.of());
+  }
+
+  void reportScanOf(int fieldId, Access access, Map<String, String> metadata) {
+    byte[] body =
+        Json.write(Map.of("projected-field-ids", List.of(1, fieldId), "metadata", metadata));
     List<String> path = List.of((TABLES + "/events/metrics").split("/"));
     ApiRequest request = new ApiRequest("POST", path, Map.of(), headers, body, access);
     assertThat(node.loop.await(node.tables.catalog().handle(request)).status()).isEqualTo(204);

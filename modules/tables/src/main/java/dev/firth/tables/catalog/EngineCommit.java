@@ -63,9 +63,9 @@ final class EngineCommit {
   /**
    * What the engine sent.
    *
-   * @param rebases whether the engine needs a {@link Rebase} when its commit is stale
+   * @param pyIceberg whether it is PyIceberg, which needs a {@link Rebase} when its commit is stale
    */
-  record Request(OutsideCommit commit, String json, Sender sender, boolean rebases) {}
+  record Request(OutsideCommit commit, String json, Sender sender, boolean pyIceberg) {}
 
   EngineCommit(
       Context context,
@@ -170,7 +170,7 @@ final class EngineCommit {
 
   /** The usual refusal needs no swap: in a table that takes streams, main only moves forward. */
   private boolean isStaleForGood(Head head) {
-    return !request.rebases()
+    return !request.pyIceberg()
         && head.visible()
             .filter(table -> table.progress().buckets() > 0 && !table.history().tail().isEmpty())
             .filter(
@@ -203,6 +203,10 @@ final class EngineCommit {
                     name,
                     TableCalls.visible(name, head),
                     request.commit().addedSnapshots()))
+        .thenCompose(
+            _ ->
+                new RemovedFiles(context, name, TableCalls.visible(name, head))
+                    .check(request, statements.earliestStartMs()))
         .thenCompose(_ -> thinner.rootsFor(name, head, request.commit()))
         .thenApply(
             roots -> {
@@ -241,7 +245,7 @@ final class EngineCommit {
 
   /** A commit that lost to compaction has that held, so that the engine's next try gets in. */
   private CompletableFuture<Head> maybeRebase(Head.Table tried, Throwable conflict) {
-    if (!request.rebases() || !request.commit().onlyChangesRowsOfMain(tried.uuid().toString())) {
+    if (!request.pyIceberg() || !request.commit().onlyChangesRowsOfMain(tried.uuid().toString())) {
       return failedFuture(conflict);
     }
     List<Snapshot> snapshots = request.commit().addedSnapshots();
@@ -262,7 +266,7 @@ final class EngineCommit {
                   case Rebase.Result.Refused _ -> failedFuture(conflict);
                   case Rebase.Result.Compacted _ ->
                       statements
-                          .hold(name)
+                          .hold(name, null)
                           .handle(
                               (_, _) -> {
                                 throw new FirthException(

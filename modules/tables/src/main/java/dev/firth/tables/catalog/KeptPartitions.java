@@ -1,16 +1,15 @@
 package dev.firth.tables.catalog;
 
 import dev.firth.runtime.Futures;
-import dev.firth.store.Blob;
 import dev.firth.tables.Definition;
 import dev.firth.tables.commit.Context;
+import dev.firth.tables.commit.EngineManifests;
 import dev.firth.tables.head.Ancestry;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Snap;
 import dev.firth.tables.head.Waves;
 import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.Manifest;
-import dev.firth.tables.manifest.ManifestList;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
@@ -37,6 +35,7 @@ import org.apache.iceberg.types.Type;
 final class KeptPartitions {
   private final Context context;
   private final Definition table;
+  private final EngineManifests files;
 
   /** The table's own, and those by which a reader of the new snapshots travels in time. */
   private final Set<Schema> schemas = new HashSet<>();
@@ -44,6 +43,7 @@ final class KeptPartitions {
   private KeptPartitions(Context context, Definition table, List<Snapshot> added) {
     this.context = context;
     this.table = table;
+    this.files = new EngineManifests(context);
     schemas.add(table.schema());
     added.forEach(one -> schemas.add(table.schemas().getOrDefault(one.schemaId(), table.schema())));
   }
@@ -122,7 +122,8 @@ final class KeptPartitions {
   }
 
   private CompletableFuture<List<Manifest>> manifests(String list) {
-    return read(list, ManifestList::read)
+    return files
+        .list(list)
         .thenApply(all -> all.stream().filter(m -> !m.deletes() && hasDouble(m.specId())).toList());
   }
 
@@ -130,7 +131,7 @@ final class KeptPartitions {
   private CompletableFuture<Map<String, String>> partitions(Manifest manifest, boolean onlyOld) {
     PartitionSpec spec = table.specWithItsColumns(manifest.specId());
     List<Integer> doubles = doubles(spec);
-    return read(
+    return files.parse(
         manifest.uri(),
         bytes -> {
           Map<String, String> found = new HashMap<>();
@@ -172,20 +173,5 @@ final class KeptPartitions {
     return positions.stream()
         .map(n -> spec.fields().get(n).name() + "=" + file.partition().get(n, Double.class))
         .collect(Collectors.joining("/"));
-  }
-
-  /** An engine's file is not the table's yet, so one that cannot be read is no damage. */
-  private <T> CompletableFuture<T> read(String uri, Function<byte[], T> parser) {
-    return context
-        .heads()
-        .enginesManifests()
-        .read(
-            context.storage().key(uri).orElseThrow(),
-            found -> {
-              Blob blob =
-                  found.orElseThrow(
-                      () -> new FirthException(ErrorCode.CONFLICT, uri + " is gone. Try again"));
-              return context.loop().compute(() -> parser.apply(blob.bytes()));
-            });
   }
 }

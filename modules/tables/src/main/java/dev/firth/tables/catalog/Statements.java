@@ -15,7 +15,9 @@ import dev.firth.tables.head.RewriteHold;
 import dev.firth.wire.TableName;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.MetadataColumns;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices engines' statements that delete or update rows, and sets a {@link RewriteHold} for them.
@@ -34,15 +36,20 @@ final class Statements {
   /** By then, compaction has merged what a table's last write left. */
   private static final long SETTLED_MS = 900_000;
 
+  /** Longer IDs of applications are not put in a head. */
+  private static final int MAX_ID_LENGTH = 256;
+
   private final Context context;
   private final Commits commits;
   private final long planningMs;
   private final long statementMs;
+  private final long graceMs;
 
   /** No statement can outlast the grace period, as its files may be gone. */
   Statements(Context context, Commits commits, long graceMs) {
     this.context = context;
     this.commits = commits;
+    this.graceMs = graceMs;
     this.planningMs = Math.min(PLANNING_MS, graceMs / 4);
     this.statementMs = Math.min(RewriteHold.LONGEST_MS, graceMs);
   }
@@ -63,12 +70,12 @@ final class Statements {
       return completedFuture(false);
     }
     CompletableFuture<Head> held =
-        commits.submit(name, new Change.Hold(table.uuid(), planningMs, true));
+        commits.submit(name, new Change.Hold(table.uuid(), planningMs, true, null));
     return Futures.within(context.loop(), WAIT_MS, "Holding compaction", held)
         .handle((_, error) -> error == null);
   }
 
-  /** Takes one of Iceberg's metrics reports. Nothing is kept of it. */
+  /** Takes one of Iceberg's metrics reports. */
   CompletableFuture<ApiResponse> report(TableName name, ApiRequest request) {
     request.access().require(Access.Scope.READ, name);
     if (!request.access().allows(Access.Scope.ADMIN, name)) {
@@ -76,13 +83,19 @@ final class Statements {
     }
     return context
         .loop()
-        .serve(() -> scansForChange(Bodies.parse(request)))
-        .thenCompose(changes -> changes ? hold(name) : Futures.done())
+        .serve(() -> Bodies.parse(request))
+        .thenCompose(
+            report -> scansForChange(report) ? hold(name, application(report)) : Futures.done())
         .thenApply(_ -> Bodies.NO_CONTENT);
   }
 
-  /** Holds rewrites until an engine's commit has changed rows. */
-  CompletableFuture<Void> hold(TableName name) {
+  /** No statement that is under way began before this time. */
+  long earliestStartMs() {
+    return context.loop().wallMs() - graceMs;
+  }
+
+  /** Holds rewrites until the statement commits. */
+  CompletableFuture<Void> hold(TableName name, @Nullable String application) {
     return context
         .heads()
         .read(name)
@@ -92,12 +105,18 @@ final class Statements {
                 table.progress().buckets() == 0
                     ? Futures.done()
                     : commits
-                        .submit(name, new Change.Hold(table.uuid(), statementMs, false))
+                        .submit(
+                            name, new Change.Hold(table.uuid(), statementMs, false, application))
                         .thenAccept(_ -> {}));
   }
 
   static boolean isFromJavaLibrary(ApiRequest request) {
     return request.headers().getOrDefault("x-client-version", "").startsWith("Apache Iceberg");
+  }
+
+  private static @Nullable String application(JsonNode report) {
+    String id = report.path("metadata").path(CatalogProperties.APP_ID).textValue();
+    return id == null || id.length() > MAX_ID_LENGTH ? null : id;
   }
 
   private static boolean scansForChange(JsonNode report) {

@@ -161,7 +161,7 @@ final class TableCalls {
 
     // Iceberg's Java library retries cheaply by itself, with checks of its own that must not be
     // lost.
-    boolean rebases = request.headers().getOrDefault("user-agent", "").startsWith("PyIceberg");
+    boolean pyIceberg = request.headers().getOrDefault("user-agent", "").startsWith("PyIceberg");
     return context
         .loop()
         .compute(() -> new OutsideCommit(json))
@@ -177,7 +177,7 @@ final class TableCalls {
                             mender,
                             statements,
                             name,
-                            new EngineCommit.Request(commit, json, sender, rebases))
+                            new EngineCommit.Request(commit, json, sender, pyIceberg))
                         .run()
                         .thenCompose(head -> respond(name, head)));
   }

@@ -3,15 +3,10 @@ package dev.firth.tables.commit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.tables.Definition;
+import dev.firth.tables.commit.EngineManifests.Changed;
 import dev.firth.tables.head.Waves;
 import dev.firth.tables.manifest.Entries;
-import dev.firth.tables.manifest.Entry;
-import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.Manifest;
-import dev.firth.tables.manifest.ManifestList;
-import dev.firth.wire.ErrorCode;
-import dev.firth.wire.FirthException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,20 +17,24 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 
 /**
  * The data files that a chain of an engine's snapshots adds and removes, between them.
  *
+ * @param copies hold the rows that stay of the removed files
+ * @param appended those of the appends, which incremental readers must be given
  * @param removed their URIs
  * @param sequences those of the removed files
  * @param properties what the engine's user put in the snapshots' summaries
  */
 record FileChanges(
-    List<Entries> added,
+    List<Entries> copies,
+    List<Entries> appended,
     Set<String> removed,
     NavigableSet<Long> sequences,
     long removedBytes,
@@ -48,12 +47,14 @@ record FileChanges(
   /** A chain that touches more files is not rebased, as their entries are held in memory. */
   private static final int MOST_FILES = 50_000;
 
-  private record Changed(boolean added, Entry entry) {}
-
-  /** Nothing, if the snapshots write delete files, remove no file, or change too many. */
+  /**
+   * Nothing, if the snapshots write delete files, remove no file, change too many, or remove a file
+   * that one of them appended.
+   */
   static CompletableFuture<Optional<FileChanges>> read(
       Context context, Definition table, List<Snapshot> snapshots) {
-    return Waves.flatMap(snapshots, 1, snapshot -> newManifests(context, snapshot))
+    EngineManifests files = new EngineManifests(context);
+    return Waves.flatMap(snapshots, 1, snapshot -> newManifests(files, snapshot))
         .thenCompose(
             manifests ->
                 manifests.stream().anyMatch(Manifest::deletes)
@@ -62,7 +63,7 @@ record FileChanges(
                                 .sum()
                             > MOST_FILES
                     ? completedFuture(Optional.<FileChanges>empty())
-                    : Waves.flatMap(manifests, Waves.FILES, m -> changed(context, table, m))
+                    : Waves.flatMap(manifests, Waves.FILES, m -> files.changes(table, m))
                         .thenCompose(
                             all -> context.loop().compute(() -> of(table, snapshots, all))));
   }
@@ -74,79 +75,65 @@ record FileChanges(
 
   private static Optional<FileChanges> of(
       Definition table, List<Snapshot> snapshots, List<Changed> all) {
-    Map<String, DataFile> added = new LinkedHashMap<>();
+    Set<Long> appends =
+        snapshots.stream()
+            .filter(FileChanges::appends)
+            .map(Snapshot::snapshotId)
+            .collect(Collectors.toSet());
+    Map<String, DataFile> copies = new LinkedHashMap<>();
+    Map<String, DataFile> appended = new LinkedHashMap<>();
     Set<String> removed = new HashSet<>();
     NavigableSet<Long> sequences = new TreeSet<>();
     long removedBytes = 0;
     for (Changed change : all) {
-      DataFile file = change.entry.file();
-      if (change.added) {
-        added.put(file.location(), file);
-      } else if (added.remove(file.location()) == null && removed.add(file.location())) {
-        sequences.add(change.entry.sequence());
+      DataFile file = change.entry().file();
+      if (change.added()) {
+        (appends.contains(change.entry().snapshotId()) ? appended : copies)
+            .put(file.location(), file);
+      } else if (appended.containsKey(file.location())) {
+        return Optional.empty();
+      } else if (copies.remove(file.location()) == null && removed.add(file.location())) {
+        sequences.add(change.entry().sequence());
         removedBytes += file.fileSizeInBytes();
       }
     }
     if (removed.isEmpty()) {
       return Optional.empty();
     }
-    List<Entries> entries =
-        added.values().stream()
-            .map(file -> Entries.of(table.specWithItsColumns(file.specId()), List.of(file)))
-            .toList();
+
     Map<String, String> properties = new TreeMap<>();
     snapshots.forEach(snapshot -> properties.putAll(snapshot.summary()));
     properties.keySet().removeIf(COUNTED.asMatchPredicate());
-    return Optional.of(new FileChanges(entries, removed, sequences, removedBytes, properties));
+    return Optional.of(
+        new FileChanges(
+            entries(table, copies),
+            entries(table, appended),
+            removed,
+            sequences,
+            removedBytes,
+            properties));
+  }
+
+  static boolean appends(Snapshot snapshot) {
+    return DataOperations.APPEND.equals(snapshot.operation());
+  }
+
+  private static List<Entries> entries(Definition table, Map<String, DataFile> files) {
+    return files.values().stream()
+        .map(file -> Entries.of(table.specWithItsColumns(file.specId()), List.of(file)))
+        .toList();
   }
 
   /** Those that the snapshot wrote and that say more than which files stay. */
   private static CompletableFuture<List<Manifest>> newManifests(
-      Context context, Snapshot snapshot) {
-    return parse(context, snapshot.manifestListLocation(), ManifestList::read)
+      EngineManifests files, Snapshot snapshot) {
+    return files
+        .list(snapshot.manifestListLocation())
         .thenApply(
             all ->
                 all.stream()
                     .filter(m -> m.snapshotId() == snapshot.snapshotId())
                     .filter(m -> m.added().files() + m.deleted().files() > 0)
                     .toList());
-  }
-
-  private static CompletableFuture<List<Changed>> changed(
-      Context context, Definition table, Manifest manifest) {
-    return parse(
-        context,
-        manifest.uri(),
-        bytes -> {
-          List<Changed> found = new ArrayList<>();
-          EntryFormat.readAll(
-              bytes,
-              manifest,
-              table.specWithItsColumns(manifest.specId()),
-              (status, entry) -> {
-                if (status != EntryFormat.Status.EXISTING) {
-                  found.add(new Changed(status == EntryFormat.Status.ADDED, entry));
-                }
-              });
-          return found;
-        });
-  }
-
-  /** An engine's file is not the table's, so one that cannot be read is no damage. */
-  private static <T> CompletableFuture<T> parse(
-      Context context, String uri, Function<byte[], T> parser) {
-    return context
-        .heads()
-        .enginesManifests()
-        .read(
-            context.storage().key(uri).orElseThrow(),
-            found -> {
-              byte[] bytes =
-                  found
-                      .orElseThrow(
-                          () -> new FirthException(ErrorCode.CONFLICT, uri + " is gone. Try again"))
-                      .bytes();
-              return context.loop().compute(() -> parser.apply(bytes));
-            });
   }
 }

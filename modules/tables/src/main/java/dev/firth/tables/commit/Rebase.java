@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The result is what the table would hold had the commit come first. So it may pass only
  * versions that Firth made and that took no row away, and the files it removes must still be there.
+ * What it appends becomes a second version, as incremental readers pass over an overwrite.
  */
 public final class Rebase {
   /** It starts again when a merge takes one of its manifests first. */
@@ -49,6 +50,8 @@ public final class Rebase {
     /** Compaction has replaced a file that the commit removes. */
     record Compacted() implements Result {}
   }
+
+  private record NewManifests(List<Manifest> copies, List<Manifest> appended) {}
 
   private final Context context;
   private final Commits commits;
@@ -136,6 +139,23 @@ public final class Rebase {
             .allMatch(snap -> snap.own() && !snap.changesRows() && !snap.isRoot());
   }
 
+  /** The ID of the engine's last snapshot that appends, or of its last that does not. */
+  private long lastId(boolean appends) {
+    return snapshots.reversed().stream()
+        .filter(snapshot -> FileChanges.appends(snapshot) == appends)
+        .findFirst()
+        .orElseGet(snapshots::getLast)
+        .snapshotId();
+  }
+
+  private static CompletableFuture<List<Manifest>> write(
+      ManifestCopier copier, List<Entries> files) {
+    return Waves.flatMap(
+        Entries.split(files),
+        Waves.FILES,
+        run -> copier.copy(List.of(), Set.of(), run).thenApply(List::of));
+  }
+
   private CompletableFuture<Result> commit(
       Head head, Head.Table table, Contents contents, FileChanges changes, int left) {
     List<Manifest> suspects =
@@ -146,13 +166,12 @@ public final class Rebase {
     long deadline =
         head.counter() + Keys.leaseFor(suspects.stream().mapToLong(Manifest::liveFiles).sum());
     ManifestCopier copier =
-        new ManifestCopier(
-            context, contents.definition(), deadline, snapshots.getLast().snapshotId());
+        new ManifestCopier(context, contents.definition(), deadline, lastId(false));
+    ManifestCopier appender =
+        new ManifestCopier(context, contents.definition(), deadline, lastId(true));
     return Futures.both(
-        Waves.flatMap(
-            Entries.split(changes.added()),
-            Waves.FILES,
-            files -> copier.copy(List.of(), Set.of(), files).thenApply(List::of)),
+        write(copier, changes.copies())
+            .thenCombine(write(appender, changes.appended()), NewManifests::new),
         Waves.flatMap(
             ManifestCopier.split(suspects),
             1,
@@ -165,7 +184,7 @@ public final class Rebase {
           Replacement replacement =
               new Replacement(
                   suspects.stream().map(Manifest::uri).toList(),
-                  Stream.concat(added.stream(), copies.stream()).toList(),
+                  Stream.concat(added.copies().stream(), copies.stream()).toList(),
                   deadline);
           Change change =
               new Change.Rebased(
@@ -173,8 +192,10 @@ public final class Rebase {
                   table.uuid(),
                   table.definition(),
                   replacement,
-                  changes.added().stream().mapToLong(Entries::bytes).sum(),
+                  changes.copies().stream().mapToLong(Entries::bytes).sum(),
                   changes.removedBytes(),
+                  added.appended(),
+                  changes.appended().stream().mapToLong(Entries::bytes).sum(),
                   changes.properties());
           return commits
               .submit(name, change)

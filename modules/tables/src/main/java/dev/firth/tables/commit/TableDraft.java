@@ -273,6 +273,9 @@ final class TableDraft {
     RewriteHold before = hold;
     hold =
         asked.brief() ? hold.withBrief(nowMs, asked.ms()) : hold.withStatement(nowMs, asked.ms());
+    if (asked.application() != null) {
+      hold = hold.withPlan(asked.application(), history.lastSequence());
+    }
     return !hold.equals(before);
   }
 
@@ -290,6 +293,12 @@ final class TableDraft {
             commit.addedBytes(),
             commit.removedBytes()),
         commit.properties());
+    if (!commit.appended().isEmpty()) {
+      addSnapshot(
+          new Summary(
+              DataOperations.APPEND, commit.appended(), List.of(), commit.appendedBytes(), 0),
+          commit.properties());
+    }
     definitionCounter = uploads.counter();
     hold = hold.ended();
   }
@@ -396,7 +405,10 @@ final class TableDraft {
     if (old.mayReturn()) {
       mendAgain();
     }
-    hold = commit.changesRows() ? hold.ended() : hold;
+    // A MERGE that only inserts is committed as an append.
+    if (commit.changesRows() || commit.addedSnapshots().stream().anyMatch(hold::isOfLastPlanner)) {
+      hold = hold.ended();
+    }
     manifests = null;
     history.replace(before, after, progress.buckets());
   }

@@ -1,0 +1,165 @@
+package dev.firth.upkeep;
+
+import static dev.firth.upkeep.OneNode.SELF;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.firth.runtime.Json;
+import dev.firth.runtime.api.Access;
+import dev.firth.tables.head.RewriteHold;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Engines replace the files of a table that takes flushes. */
+class EngineOverwritesTest {
+  private static final long HOUR_MS = 3_600_000;
+  private static final Map<String, String> PYTHON = Map.of("user-agent", "PyIceberg/0.11.0");
+  private static final String UNSEEN = "may have arrived while it ran";
+
+  private final OneNode node = new OneNode(HOUR_MS);
+  private final Engine engine = new Engine(node, "firth.compaction.files", "8");
+
+  @Test
+  void anOverwriteByFilterRemovesNoRowThatArrivedWhileItRan() throws IOException {
+    flush(10);
+    plan("job");
+    var whole = overwriteAll();
+    var partitions = engine.table().newReplacePartitions().addFile(engine.upload("other", 1));
+    flush(11);
+    plan("another job");
+
+    assertThatThrownBy(whole::commit).hasMessageContaining(UNSEEN);
+    assertThatThrownBy(partitions::commit).hasMessageContaining(UNSEEN);
+    assertThat(engine.numbers()).containsExactly(10, 11);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its commit is the same as that of TRUNCATE",
+      withExceptions = AssertionError.class)
+  void anOverwriteThatWritesNothingRemovesNoRowThatArrivedWhileItRan() {
+    flush(10);
+    var empty =
+        bySpark(engine.table().newOverwrite()).overwriteByRowFilter(Expressions.alwaysTrue());
+    flush(11);
+
+    var _ = catchThrowable(empty::commit);
+
+    assertThat(engine.numbers()).contains(11);
+  }
+
+  @Test
+  void oldRowsAndAnEnginesOwnCanBeOverwritten() throws IOException {
+    flush(10);
+    node.loop.advance(HOUR_MS + 1);
+    engine.table().newAppend().appendFile(engine.upload("inserted", 3)).commit();
+
+    overwriteAll().commit();
+
+    assertThat(engine.numbers()).containsExactly(0);
+  }
+
+  @Test
+  void aStatementReplacesTheFreshFilesThatItPlannedOn() throws IOException {
+    DataFile planned = flush(10);
+    plan("job");
+    flush(11);
+
+    bySpark(engine.table().newOverwrite())
+        .deleteFile(planned)
+        .addFile(engine.upload("copy", 1))
+        .commit();
+
+    assertThat(engine.numbers()).containsExactly(0, 11);
+  }
+
+  @Test
+  void aStatementThatOnlyAppendsEndsItsHoldAndAnotherAppendDoesNot() throws IOException {
+    plan("job");
+    engine.table().newAppend().appendFile(engine.upload("other", 1)).commit();
+    IntStream.range(10, 40).forEach(this::flush);
+    assertThat(node.count("compactions")).isZero();
+
+    bySpark(engine.table().newAppend()).appendFile(engine.upload("merged", 1)).commit();
+    node.loop.advance(100_000);
+
+    assertThat(node.count("compactions")).isPositive();
+  }
+
+  @Test
+  void aHoldOfAnEarlierReleaseHasNoPlans() {
+    byte[] stored = "{\"until_ms\":5,\"repaid_ms\":7}".getBytes(UTF_8);
+    assertThat(Json.write(Json.read(stored, RewriteHold.class))).isEqualTo(stored);
+  }
+
+  @Test
+  void theAppendOfAStaleTransactionReachesIncrementalReaders() throws IOException {
+    DataFile victim = flush(10);
+    long start = engine.table().currentSnapshot().snapshotId();
+    DataFile appended = engine.upload("appended", 2);
+    engine.headers = PYTHON;
+    Transaction upsert = engine.table().newTransaction();
+    upsert.newOverwrite().deleteFile(victim).addFile(engine.upload("copy", 1)).commit();
+    upsert.newFastAppend().appendFile(appended).commit();
+    List<String> expected = new ArrayList<>(List.of(appended.location()));
+    engine.beforeCommit = () -> expected.add(flush(11).location());
+
+    upsert.commitTransaction();
+
+    assertThat(engine.numbers()).containsExactly(0, 0, 1, 11);
+    assertThat(engine.table().newIncrementalAppendScan().fromSnapshotExclusive(start).planFiles())
+        .extracting(task -> task.file().location())
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void pyIcebergCopiesNoFileThatAnEqualityDeleteAppliesTo() throws IOException {
+    DataFile earlier = flush(0);
+    flush(10);
+    engine.deleteOnRead(0);
+    DataFile later = flush(11);
+    DataFile copy = engine.upload("copy", 1);
+    engine.headers = PYTHON;
+
+    assertThatThrownBy(engine.table().newOverwrite().deleteFile(earlier).addFile(copy)::commit)
+        .hasMessageContaining("equality deletes");
+    assertThat(engine.numbers()).containsExactly(10, 11);
+
+    engine.table().newOverwrite().deleteFile(later).addFile(copy).commit();
+    assertThat(engine.numbers()).containsExactly(0, 10);
+  }
+
+  private OverwriteFiles overwriteAll() throws IOException {
+    return bySpark(engine.table().newOverwrite())
+        .overwriteByRowFilter(Expressions.alwaysTrue())
+        .addFile(engine.upload("result", 1));
+  }
+
+  private static <T extends SnapshotUpdate<T>> T bySpark(T update) {
+    return update.set("spark.app.id", "job").set("app-id", "job");
+  }
+
+  private void plan(String application) {
+    engine.reportScanOf(
+        MetadataColumns.FILE_PATH.fieldId(), Access.OPEN, Map.of("app-id", application));
+  }
+
+  private DataFile flush(int n) {
+    DataFile file = node.firstFile(node.write(SELF, "{'robot': 1, 'n': %d}".formatted(n)));
+    node.loop.advance(1_500);
+    return file;
+  }
+}
