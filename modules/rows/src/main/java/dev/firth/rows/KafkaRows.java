@@ -15,12 +15,15 @@ import dev.firth.rows.format.SentRow;
 import dev.firth.rows.format.Utf8;
 import dev.firth.rows.text.JsonRow;
 import dev.firth.rows.text.TextValues;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -43,6 +46,10 @@ public final class KafkaRows implements SentRow<RuntimeException> {
 
   private static final String NOT_JSON_ADVICE =
       "A table with firth.kafka.value=raw takes any bytes, and one with firth.bad-rows=rescue keeps such records";
+
+  /** The parts of a record that {@link #original} lacks. */
+  private static final Set<String> OUTSIDE_ORIGINAL =
+      Set.of(KafkaColumns.KEY, KafkaColumns.TIMESTAMP, KafkaColumns.HEADERS);
 
   private final byte[] batch;
   private final ByteBuffer view;
@@ -132,8 +139,27 @@ public final class KafkaRows implements SentRow<RuntimeException> {
     }
     for (Part part : parts) {
       if (part.isPresent().getAsBoolean()) {
+        if (OUTSIDE_ORIGINAL.contains(columns.children[part.column()].name)) {
+          requireFits(part);
+        }
         cells.offer(part.column(), () -> part.encoder().accept(out));
       }
+    }
+  }
+
+  /** Refuses the batch if a rescue would lose this part of the record. */
+  private void requireFits(Part part) {
+    Field column = columns.children[part.column()];
+    try {
+      scratch.truncate(0);
+      part.encoder().accept(scratch);
+      var _ = new RowChecker(columns, scratch.view()).value(column, 0);
+    } catch (BadValue bad) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "A record does not fit %s: %s. Only a record's value can be rescued"
+              .formatted(column.name, bad.getMessage()),
+          bad);
     }
   }
 
