@@ -7,8 +7,7 @@ import struct
 import threading
 from collections.abc import Iterator
 
-import pytest
-from confluent_kafka import KafkaError, KafkaException, Producer
+from confluent_kafka import KafkaError, Producer
 
 from dev_cluster import DevCluster, eventually
 
@@ -26,6 +25,10 @@ class Relay(socketserver.ThreadingTCPServer):
         self.topic = topic.encode()
         self.held: dict[int, tuple[socket.socket, bytes]] = {}
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def producer(self, settings: dict[str, int]) -> Producer:
+        brokers = f"127.0.0.1:{self.server_address[1]}"
+        return Producer({"bootstrap.servers": brokers, "enable.idempotence": True, **settings})
 
     def answer(self, client: socket.socket, api: int, frame: bytes) -> None:
         if api == METADATA:
@@ -82,20 +85,40 @@ def test_a_bad_record_does_not_double_one_whose_answer_is_lost(
     cluster: DevCluster, table: str
 ) -> None:
     cluster.firth("table", "create", table, "n int", "--kafka=json", "--buckets=2")
+    reports: list[KafkaError | None] = []
     with Relay(cluster, table) as relay:
-        brokers = f"127.0.0.1:{relay.server_address[1]}"
-        producer = Producer({"bootstrap.servers": brokers, "enable.idempotence": True})
-        producer.produce(table, "{}", partition=0)
+        producer = relay.producer({})
+        producer.produce(table, "{}", partition=0, on_delivery=lambda e, _: reports.append(e))
         producer.produce(table, "no JSON", partition=1)
         eventually(lambda: len(relay.held) == 2 or None, "both answers")
         relay.held[1][0].sendall(relay.held[1][1])
         eventually(lambda: producer.flush(0.1) <= 1 or None, "the refusal")
         relay.held[0][0].shutdown(socket.SHUT_RDWR)
-        with pytest.raises(KafkaException, match=r"FATAL.*OUT_OF_ORDER_SEQUENCE_NUMBER"):
-            eventually(lambda: producer.poll(0.1) < 0 or None, "the producer to stop")
+        assert producer.flush(60) == 0
+        producer.produce(table, '{"n": 2}', partition=0, on_delivery=lambda e, _: reports.append(e))
+        assert producer.flush(60) == 0
         relay.shutdown()
 
-    assert rows_in_first_bucket(cluster, table) == 1
+    assert [report and report.code() for report in reports] == [KafkaError.UNKNOWN, None]
+    assert rows_in_first_bucket(cluster, table) == 2
+
+
+def test_a_producer_that_keeps_its_connection_after_a_timeout_doubles_nothing(
+    cluster: DevCluster, table: str
+) -> None:
+    cluster.firth("table", "create", table, "n int", "--kafka=json", "--buckets=2")
+    with Relay(cluster, table) as relay:
+        producer = relay.producer(
+            {"socket.max.fails": 0, "linger.ms": 5000, "message.timeout.ms": 7000}
+        )
+        # Both records share a batch, whose request times out with the first of them.
+        producer.produce(table, '{"n": 1}', partition=0)
+        producer.poll(4.5)
+        producer.produce(table, '{"n": 2}', partition=0)
+        assert producer.flush(60) == 0
+        relay.shutdown()
+
+    assert rows_in_first_bucket(cluster, table) <= 2
 
 
 def test_a_producer_goes_on_after_a_bad_record(cluster: DevCluster, table: str) -> None:

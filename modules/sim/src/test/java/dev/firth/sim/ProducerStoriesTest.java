@@ -7,9 +7,11 @@ import dev.firth.sim.world.Host;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Place;
+import dev.firth.wire.ProducerBatch;
 import dev.firth.wire.ProducerIds;
 import dev.firth.wire.RowWriter;
 import dev.firth.wire.Share;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 class ProducerStoriesTest {
@@ -58,6 +60,8 @@ class ProducerStoriesTest {
     row.putLong(write.key(0));
     row.putLong(write.value(0));
     row.putInt((int) ~write.value(0));
-    return new Share(story.table.ref(), 0, id, Place.ALONE, 0, 1, row.bytes()).named(id, 1);
+    return new Share(story.table.ref(), 0, id, Place.ALONE, 0, 1, row.bytes())
+        .named(id, 1)
+        .withBatch(new ProducerBatch(1, 0, ByteBuffer.allocate(0)));
   }
 }

@@ -20,6 +20,8 @@ public enum ErrorCode {
   OUT_OF_SEQUENCE(409, false),
   /** A Kafka producer's batch is of an earlier epoch than its last one. */
   PRODUCER_FENCED(409, false),
+  /** A Kafka producer's batch has a record that may be stored already, under other numbers. */
+  RENUMBERED(409, false),
 
   /** A read asked for an offset below the bucket's earliest. */
   OFFSET_NOT_KEPT(410, false),

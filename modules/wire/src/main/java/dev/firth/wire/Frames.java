@@ -173,8 +173,8 @@ public final class Frames {
 
   /** A cleared buffer for a request's head: the given one, unless record hashes need more room. */
   public static ByteBuffer roomForHead(Request request, ByteBuffer scratch) {
-    return request instanceof Share share && share.recordHashes().hasRemaining()
-        ? ByteBuffer.allocate(HEAD_BYTES + share.recordHashes().remaining())
+    return request instanceof Share share && share.batch().recordHashes().hasRemaining()
+        ? ByteBuffer.allocate(HEAD_BYTES + share.batch().recordHashes().remaining())
         : scratch.clear();
   }
 
@@ -222,9 +222,10 @@ public final class Frames {
       Counts.put(out, basis.schemaChecksum());
     }
     if (ProducerIds.isSequenced(share.id())) {
-      out.putLong(share.digest());
-      Counts.put(out, share.recordHashes().remaining() / Long.BYTES);
-      out.put(share.recordHashes().duplicate());
+      out.putLong(share.digest()).putLong(share.batch().hash());
+      out.putLong(share.batch().answeredThrough());
+      Counts.put(out, share.batch().recordHashes().remaining() / Long.BYTES);
+      out.put(share.batch().recordHashes().duplicate());
     }
     end(out, start, share.rows().remaining());
   }
@@ -255,7 +256,7 @@ public final class Frames {
     }
     long digest =
         ProducerIds.isSequenced(id) && frame.remaining() >= Long.BYTES ? frame.getLong() : 0;
-    ByteBuffer recordHashes = ProducerIds.isSequenced(id) ? getHashes(frame) : Share.NO_HASHES;
+    ProducerBatch batch = ProducerIds.isSequenced(id) ? getBatch(frame) : ProducerBatch.NONE;
     if (id.isEmpty() || rowCount == 0) {
       throw invalid("A share needs a write ID and at least one row");
     }
@@ -279,17 +280,22 @@ public final class Frames {
         basis,
         isSpread(kind),
         digest,
-        recordHashes);
+        batch);
   }
 
-  private static ByteBuffer getHashes(ByteBuffer frame) {
+  private static ProducerBatch getBatch(ByteBuffer frame) {
+    if (frame.remaining() < 2 * Long.BYTES) {
+      throw invalid("The frame is cut short");
+    }
+    long hash = frame.getLong();
+    long answeredThrough = frame.getLong();
     int count = Counts.getInt(frame);
     if (count > frame.remaining() / Long.BYTES) {
       throw invalid("The frame is cut short");
     }
     byte[] hashes = new byte[count * Long.BYTES];
     frame.get(hashes);
-    return ByteBuffer.wrap(hashes);
+    return new ProducerBatch(hash, answeredThrough, ByteBuffer.wrap(hashes));
   }
 
   /** Refuses a share that an older client has split from its write, or may have. */

@@ -17,6 +17,7 @@ public final class ProducerIds {
 
   private static final String ANY = " /kafka";
   private static final String SEQUENCED = ANY + "/";
+  private static final String HASH = ANY + "#";
   private static final int SEQUENCE_BITS = 48;
   private static final long SEQUENCE_MASK = (1L << SEQUENCE_BITS) - 1;
 
@@ -36,8 +37,13 @@ public final class ProducerIds {
    */
   public static String sequenced(
       String tokenKey, long producerId, int partition, short epoch, int baseSequence, int count) {
-    long number = ((long) epoch << SEQUENCE_BITS) + baseSequence + count;
+    long number = number(epoch, (long) baseSequence + count);
     return SEQUENCED + tokenKey + "/" + producerId + Home.suffix(partition) + ":" + number;
+  }
+
+  /** The ID of the claim that keeps the whole hash of an idempotent producer's batch. */
+  public static String hashId(String batchId) {
+    return HASH + batchId.substring(SEQUENCED.length());
   }
 
   /** An ID that a node makes up for the batch of a producer that is not idempotent. */
@@ -62,6 +68,11 @@ public final class ProducerIds {
 
   public static long number(String id) {
     return Long.parseLong(id, id.lastIndexOf(':') + 1, id.length(), 10);
+  }
+
+  /** The number of the batch that ends just before a sequence number. */
+  public static long number(short epoch, long sequence) {
+    return ((long) epoch << SEQUENCE_BITS) + sequence;
   }
 
   public static int epoch(long number) {

@@ -15,8 +15,7 @@ import java.nio.ByteBuffer;
  *     coordinates it, and the stream in which it has its place.
  * @param digest the hash of a {@linkplain ProducerIds#isSequenced producer's} records as they were
  *     sent, which tells a retry whatever the schema. It is 0 for any other write.
- * @param recordHashes the hash of each record, as longs on the heap, if a producer may have sent
- *     these records before under other sequence numbers. Otherwise it is empty.
+ * @param batch the rest of what is known of such a producer's batch
  */
 public record Share(
     TableRef table,
@@ -30,10 +29,8 @@ public record Share(
     Basis basis,
     boolean spread,
     long digest,
-    ByteBuffer recordHashes)
+    ProducerBatch batch)
     implements Request {
-
-  public static final ByteBuffer NO_HASHES = ByteBuffer.allocate(0);
 
   /** A write whose retries are told by its rows. */
   public Share(
@@ -47,7 +44,19 @@ public record Share(
       boolean granted,
       Basis basis,
       boolean spread) {
-    this(table, bucket, id, place, schemaId, rowCount, rows, granted, basis, spread, 0, NO_HASHES);
+    this(
+        table,
+        bucket,
+        id,
+        place,
+        schemaId,
+        rowCount,
+        rows,
+        granted,
+        basis,
+        spread,
+        0,
+        ProducerBatch.NONE);
   }
 
   /** A write of one bucket that names no revision of its table. */
@@ -64,35 +73,13 @@ public record Share(
 
   public Share on(Basis other) {
     return new Share(
-        table,
-        bucket,
-        id,
-        place,
-        schemaId,
-        rowCount,
-        rows,
-        granted,
-        other,
-        spread,
-        digest,
-        recordHashes);
+        table, bucket, id, place, schemaId, rowCount, rows, granted, other, spread, digest, batch);
   }
 
   /** The same rows, in other bytes. */
   public Share with(ByteBuffer other) {
     return new Share(
-        table,
-        bucket,
-        id,
-        place,
-        schemaId,
-        rowCount,
-        other,
-        granted,
-        basis,
-        spread,
-        digest,
-        recordHashes);
+        table, bucket, id, place, schemaId, rowCount, other, granted, basis, spread, digest, batch);
   }
 
   /** Those of the write's rows that fall in one bucket. */
@@ -103,18 +90,7 @@ public record Share(
 
   public Share asGranted() {
     return new Share(
-        table,
-        bucket,
-        id,
-        place,
-        schemaId,
-        rowCount,
-        rows,
-        true,
-        basis,
-        spread,
-        digest,
-        recordHashes);
+        table, bucket, id, place, schemaId, rowCount, rows, true, basis, spread, digest, batch);
   }
 
   public Share asSpread() {
@@ -123,40 +99,19 @@ public record Share(
 
   public Share at(Place other) {
     return new Share(
-        table,
-        bucket,
-        id,
-        other,
-        schemaId,
-        rowCount,
-        rows,
-        granted,
-        basis,
-        spread,
-        digest,
-        recordHashes);
+        table, bucket, id, other, schemaId, rowCount, rows, granted, basis, spread, digest, batch);
   }
 
   /** The same rows as a producer's batch with this ID and digest. */
   public Share named(String itsId, long itsDigest) {
     return new Share(
-        table,
-        bucket,
-        itsId,
-        place,
-        schemaId,
-        rowCount,
-        rows,
-        granted,
-        basis,
-        spread,
-        itsDigest,
-        recordHashes);
+        table, bucket, itsId, place, schemaId, rowCount, rows, granted, basis, spread, itsDigest,
+        batch);
   }
 
-  public Share withRecordHashes(ByteBuffer hashes) {
+  public Share withBatch(ProducerBatch other) {
     return new Share(
-        table, bucket, id, place, schemaId, rowCount, rows, granted, basis, spread, digest, hashes);
+        table, bucket, id, place, schemaId, rowCount, rows, granted, basis, spread, digest, other);
   }
 
   /** This share with rows that outlive the network buffer it was read from. */

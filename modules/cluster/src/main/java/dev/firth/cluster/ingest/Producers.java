@@ -11,6 +11,7 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.ProducerIds;
 import dev.firth.wire.Share;
+import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,8 +63,10 @@ final class Producers {
     if (bucket.beforeLookUp(batch.id()) instanceof CompletableFuture<Void> wait) {
       return wait;
     }
-    if (batch.recordHashes().hasRemaining()
+    long answeredThrough = ProducerIds.unwrap(batch.batch().answeredThrough(), highest);
+    if (batch.batch().recordHashes().hasRemaining()
         && highest != 0
+        && highest != answeredThrough
         && ProducerIds.epoch(number) > ProducerIds.epoch(highest)) {
       if (bucket.beforeLookUp(writer + ":" + highest) instanceof CompletableFuture<Void> wait) {
         return wait;
@@ -80,16 +83,35 @@ final class Producers {
     if (seen instanceof Sighting.Pending pending) {
       return pending.ready();
     } else if (!(seen instanceof Sighting.Never)) {
+      Sighting hash = bucket.ids().recall(ProducerIds.hashId(batch.id()));
+      if (hash instanceof Sighting.Pending pending) {
+        return pending.ready();
+      }
       table.tickets().add(batch.place().ticket());
-      table.log().answer(answerRepeat(batch, seen), callback);
+      table.log().answer(answerRepeat(batch, seen, hash), callback);
     } else if (ProducerIds.epoch(number) < ProducerIds.epoch(highest)) {
       table.log().answer(fenced(highest), callback);
-    } else if (table.takes(batch.basis()) && !follows(number - batch.rowCount(), highest)) {
+    } else if (table.takes(batch.basis())
+        && !follows(number - batch.rowCount(), highest, answeredThrough)) {
       refuseOutOfSequence(writer, batch, highest, callback);
     } else {
-      return bucket.logNew(batch, () -> remember(writer, completedFuture(number)), callback);
+      Runnable beforeLogging =
+          () -> {
+            remember(writer, completedFuture(number));
+            logHash(batch);
+          };
+      return bucket.logNew(batch, beforeLogging, callback);
     }
     return null;
+  }
+
+  /** A batch's own digest comes almost wholly from its last record, so a claim keeps the rest. */
+  private void logHash(Share batch) {
+    Share claim =
+        batch
+            .part(batch.bucket(), 0, ByteBuffer.allocate(0))
+            .named(ProducerIds.hashId(batch.id()), batch.batch().hash());
+    table.settlement.append(bucket, claim, 0, _ -> {});
   }
 
   /** Drops the producers that are idle, or too many. */
@@ -108,8 +130,14 @@ final class Producers {
         && bucket.holdsId(writer + ":" + highest.resultNow());
   }
 
-  private static boolean follows(long start, long highest) {
-    return start == highest || (start > highest && ProducerIds.sequence(start) == 0);
+  /**
+   * A producer that the bucket has never heard of may have written to a dropped table of the same
+   * name. It may start anywhere, as long as it has no earlier batch to send.
+   */
+  private static boolean follows(long start, long highest, long answeredThrough) {
+    return start == highest
+        || (start > highest && ProducerIds.sequence(start) == 0)
+        || (highest == 0 && start == answeredThrough);
   }
 
   private CompletableFuture<Long> highestOf(String writer, String id) {
@@ -132,23 +160,22 @@ final class Producers {
   }
 
   /**
-   * When any record fails, librdkafka begins a new epoch with all its unanswered records, though
+   * When any record fails, a producer begins a new epoch with all its unanswered records, though
    * they may be logged. It drops those that have expired, but splits no batch otherwise. So if the
    * epoch's first batch has any logged record, it has the last record of a logged batch.
    */
   private boolean overlaps(Share first, Digest logged) {
-    LongBuffer hashes = first.recordHashes().asLongBuffer();
+    LongBuffer hashes = first.batch().recordHashes().asLongBuffer();
     return IntStream.range(0, hashes.limit())
         .anyMatch(i -> ProducerIds.endsWith(logged.value(), hashes.get(i), bucket.nextOffset()));
   }
 
-  /** Stops the producer. The records may be new and only equal, so they must not be skipped. */
+  /** The records may be new and only equal, so they must not be acknowledged. */
   private Answer renumbered() {
     return new Answer.Refusal(
-        ErrorCode.OUT_OF_SEQUENCE,
-        ("%s already has a record that this producer has sent again under a new epoch, after"
-                + " another was refused or timed out. Start a new producer. To avoid this, set"
-                + " message.timeout.ms=0, and firth.bad-rows=rescue on the table")
+        ErrorCode.RENUMBERED,
+        ("These records may be stored already, so they were not stored now. %s has one of them,"
+                + " or an equal one, from before another record was refused or timed out")
             .formatted(bucket));
   }
 
@@ -156,13 +183,13 @@ final class Producers {
     cache.putLast(writer, new Cached(highest, null, table.context().loop().nowMs()));
   }
 
-  private Answer answerRepeat(Share batch, Sighting seen) {
+  private Answer answerRepeat(Share batch, Sighting seen, Sighting hash) {
     OptionalLong offset =
         Repeats.digests(seen).stream()
             .mapToLong(first -> first.offsetOfBatch(batch.digest()))
             .filter(at -> at >= 0 && at < bucket.nextOffset())
             .findFirst();
-    if (offset.isEmpty()) {
+    if (offset.isEmpty() || !agrees(hash, batch.batch().hash())) {
       return new Answer.Refusal(
           ErrorCode.ID_REUSED, bucket + " has other records under these sequence numbers");
     }
@@ -170,6 +197,12 @@ final class Producers {
     String owner = table.context().self().url();
     return new Answer.Ack(
         bucket.number(), bucket.epoch(), offset.getAsLong(), batch.rowCount(), true, owner);
+  }
+
+  /** Whether a batch's claim has this hash. Release 0.4.0 logged no claims. */
+  static boolean agrees(Sighting claim, long hash) {
+    return claim instanceof Sighting.Never
+        || Repeats.digests(claim).stream().anyMatch(kept -> kept.value() == hash);
   }
 
   private Answer fenced(long highest) {

@@ -22,7 +22,6 @@ public final class Session {
   private final Runnable resumed;
   private final Map<Class<?>, Object> states = new ConcurrentHashMap<>();
   private final AtomicInteger pauses = new AtomicInteger();
-  private volatile String clientSoftware = "";
 
   Session(Channel channel, Runnable resumed) {
     this.channel = channel;
@@ -49,15 +48,6 @@ public final class Session {
     return channel.remoteAddress() instanceof InetSocketAddress address
         ? address.getHostString()
         : "";
-  }
-
-  /** The name of the client's library, or empty if it has given none. */
-  public String clientSoftware() {
-    return clientSoftware;
-  }
-
-  void setClientSoftware(String name) {
-    clientSoftware = name;
   }
 
   /** What a handler keeps for this connection: one object of each class, made on first use. */

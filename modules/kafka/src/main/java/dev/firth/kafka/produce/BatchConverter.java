@@ -21,6 +21,7 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Limits;
 import dev.firth.wire.Place;
+import dev.firth.wire.ProducerBatch;
 import dev.firth.wire.ProducerIds;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
@@ -31,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +44,13 @@ final class BatchConverter {
   /** An ID may grow by so many digits when its owner unwraps its number. */
   private static final String SPARE_DIGITS = "0".repeat(19);
 
+  /** Bounds the work of looking for equal records in a batch. */
+  private static final int COMPARED_RECORDS = 10_000;
+
   /** A batch as its owner is to get it. */
-  record Converted(Write write, long digest, ByteBuffer recordHashes) {
+  record Converted(Write write, long digest, ProducerBatch batch) {
     Share share(Place place) {
-      return write.share(place).named(write.id(), digest).withRecordHashes(recordHashes);
+      return write.share(place).named(write.id(), digest).withBatch(batch);
     }
   }
 
@@ -56,14 +61,23 @@ final class BatchConverter {
   private final int partition;
   private final Batch batch;
   private final String id;
+  private final EarlierBatches.Heard heard;
 
-  BatchConverter(Intake intake, Call call, TableName table, int partition, Batch batch) {
+  BatchConverter(
+      Intake intake,
+      Call call,
+      TableName table,
+      int partition,
+      Batch batch,
+      EarlierBatches.Heard heard) {
+
     this.intake = intake;
     this.call = call;
     this.io = call.session().executor();
     this.table = table;
     this.partition = partition;
     this.batch = batch;
+    this.heard = heard;
     this.id =
         batch.isIdempotent()
             ? ProducerIds.sequenced(
@@ -145,21 +159,26 @@ final class BatchConverter {
 
   private Converted converted(Write write, Records records) {
     if (!batch.isIdempotent()) {
-      return new Converted(write, 0, Share.NO_HASHES);
+      return new Converted(write, 0, ProducerBatch.NONE);
     }
-    ByteBuffer hashes = mayBeRenumbered() ? records.hashes() : Share.NO_HASHES;
+    boolean mayBeRenumbered = batch.epoch() > 0 && batch.baseSequence() == 0;
+    ByteBuffer hashes = mayBeRenumbered ? records.hashes() : ProducerBatch.NONE.recordHashes();
     if (hashes.hasRemaining() && write.bytes() + hashes.remaining() > Limits.WRITE_BYTES) {
       throw new FirthException(
           ErrorCode.TOO_LARGE, "A batch may hold at most " + Limits.WRITE_BYTES + " bytes");
     }
-    return new Converted(write, records.digest(), hashes);
+    return new Converted(
+        write,
+        records.digest(),
+        new ProducerBatch(
+            records.hash(), heard.isSure() || hasRepeats(hashes) ? heard.through() : 0, hashes));
   }
 
-  /** Java's producer settles a partition's unanswered batches before it begins an epoch there. */
-  private boolean mayBeRenumbered() {
-    return batch.epoch() > 0
-        && batch.baseSequence() == 0
-        && !call.session().clientSoftware().equals("apache-kafka-java");
+  /** A producer that sends equal records would be refused in every epoch, and so begin the next. */
+  private static boolean hasRepeats(ByteBuffer hashes) {
+    long[] first = new long[Math.min(hashes.remaining() / Long.BYTES, COMPARED_RECORDS)];
+    hashes.asLongBuffer().get(first);
+    return LongStream.of(first).distinct().count() < first.length;
   }
 
   private CompletableFuture<Converted> addColumns(Records records, Target target, Sent sent) {

@@ -2,6 +2,8 @@ package dev.firth.kafka.produce;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.firth.wire.ProducerIds;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +18,57 @@ final class EarlierBatches {
   /** Sequence numbers wrap at 2^31, so a longer step forward is a step back. */
   private static final int LONGEST_STEP = 1 << 30;
 
+  /**
+   * How far the producer has been answered, as a {@linkplain ProducerIds number} or 0.
+   *
+   * @param isSure false if it may have given up waiting for those answers
+   */
+  record Heard(long through, boolean isSure) {}
+
+  private record Acknowledged(long producerId, long through) {}
+
+  /** The epochs in which the connection has refused a batch of any partition for good. */
+  private final BitSet refusedEpochs;
+
+  private @Nullable Acknowledged acknowledged;
   private Batch.@Nullable Start last;
   private int lastCount;
   private CompletableFuture<Boolean> knownThroughLast = completedFuture(false);
+
+  EarlierBatches(BitSet refusedEpochs) {
+    this.refusedEpochs = refusedEpochs;
+  }
+
+  /**
+   * Ask this before noting the batch. Clients close a connection whose answers are late, but
+   * librdkafka can be set to keep it and ignore them. So the acknowledgements of an ended epoch are
+   * sure only if a refusal explains its end.
+   */
+  Heard heardBefore(Batch.Start batch) {
+    if (batch.sequence() != 0) {
+      return new Heard(
+          goesBack(batch) ? ProducerIds.number(batch.epoch(), batch.sequence()) : 0, true);
+    } else if (acknowledged == null || acknowledged.producerId() != batch.producerId()) {
+      return new Heard(0, true);
+    }
+    long through = acknowledged.through();
+    return new Heard(through, refusedEpochs.get(ProducerIds.epoch(through)));
+  }
+
+  void acknowledge(Batch.Start batch, int count) {
+    long through = ProducerIds.number(batch.epoch(), (long) batch.sequence() + count);
+    acknowledged = new Acknowledged(batch.producerId(), through);
+  }
+
+  void refuse(Batch.Start batch) {
+    refusedEpochs.set(batch.epoch());
+  }
+
+  /** A producer that goes back begins with its first unanswered batch. */
+  boolean goesBack(Batch.Start batch) {
+    int step = stepTo(batch);
+    return step == 0 || step > LONGEST_STEP;
+  }
 
   /**
    * Notes a batch that has arrived. If the result is false, it will be true once the producer has
@@ -36,12 +86,18 @@ final class EarlierBatches {
   }
 
   private CompletableFuture<Boolean> areKnownBefore(Batch.Start batch) {
-    if (last == null || last.producerId() != batch.producerId() || last.epoch() != batch.epoch()) {
+    int step = stepTo(batch);
+    if (step < 0) {
       // Earlier batches may be under way on another connection.
       return completedFuture(batch.sequence() == 0);
     }
-    int step = (batch.sequence() - last.sequence()) & Integer.MAX_VALUE;
-    // A producer that goes back begins with its first unanswered batch.
-    return step == lastCount ? knownThroughLast : completedFuture(step == 0 || step > LONGEST_STEP);
+    return step == lastCount ? knownThroughLast : completedFuture(goesBack(batch));
+  }
+
+  /** The distance from the last batch, or -1 if that was of another producer or epoch. */
+  private int stepTo(Batch.Start batch) {
+    return last == null || last.producerId() != batch.producerId() || last.epoch() != batch.epoch()
+        ? -1
+        : (batch.sequence() - last.sequence()) & Integer.MAX_VALUE;
   }
 }

@@ -40,7 +40,7 @@ final class PartitionWriter {
   private final TableName table;
   private final int partition;
   private final Allowance allowance;
-  private final EarlierBatches earlier = new EarlierBatches();
+  private final EarlierBatches earlier;
 
   /** Completes once the latest batch has been submitted or refused. */
   private CompletableFuture<?> turn = Futures.done();
@@ -55,12 +55,18 @@ final class PartitionWriter {
   private boolean ownerFailed;
 
   PartitionWriter(
-      Intake intake, Redirects redirects, Session session, TableName table, int partition) {
+      Intake intake,
+      Redirects redirects,
+      Session session,
+      TableName table,
+      int partition,
+      EarlierBatches earlier) {
     this.intake = intake;
     this.redirects = redirects;
     this.session = session;
     this.table = table;
     this.partition = partition;
+    this.earlier = earlier;
     allowance = new Allowance(intake, session.executor());
     allowance.begin(table, "");
   }
@@ -77,6 +83,7 @@ final class PartitionWriter {
     CompletableFuture<Long> previous = lastAnswer.isDone() ? completedFuture(0L) : lastAnswer;
     CompletableFuture<Long> answer = new CompletableFuture<>();
     lastAnswer = answer;
+    EarlierBatches.Heard heard = earlier.heardBefore(batch.start());
     Consumer<Throwable> fail = failing(batch, answer);
     // The client will send the earlier batch again, and this one must not overtake it.
     Futures.on(
@@ -100,7 +107,10 @@ final class PartitionWriter {
     waitingBytes += bytes;
     turn =
         turn.thenCompose(
-                _ -> answer.isDone() ? Futures.done() : take(batch, call, arrivedMs, answer, fail))
+                _ ->
+                    answer.isDone()
+                        ? Futures.done()
+                        : take(batch, heard, call, arrivedMs, answer, fail))
             .handle(
                 (_, error) -> {
                   waiting--;
@@ -113,21 +123,41 @@ final class PartitionWriter {
     return answer;
   }
 
-  /** Fails a batch's answer. A refusal for good waits for its {@link EarlierBatches}. */
+  /**
+   * Fails a batch's answer. A refusal for good waits for its {@link EarlierBatches}. A gap is final
+   * only when the batch comes again, as the owner can then be told that no earlier one will follow.
+   */
   private Consumer<Throwable> failing(Batch batch, CompletableFuture<Long> answer) {
     if (!batch.isIdempotent()) {
       return answer::completeExceptionally;
     }
+    boolean isRetry = earlier.goesBack(batch.start());
     CompletableFuture<Boolean> mayRefuse =
         earlier.areKnownBefore(
             batch.start(),
             batch.count(),
             answer.handle((_, error) -> error == null || !isRetriable(error)));
+    Futures.on(
+        answer,
+        _ -> earlier.acknowledge(batch.start(), batch.count()),
+        error -> {
+          if (!isRetriable(error) && !is(error, ErrorCode.RENUMBERED)) {
+            earlier.refuse(batch.start());
+          }
+        });
     return error ->
         Futures.on(
             isRetriable(error) ? completedFuture(true) : mayRefuse,
-            may -> answer.completeExceptionally(may ? error : behindARetry()),
+            may ->
+                answer.completeExceptionally(
+                    may && (isRetry || !is(error, ErrorCode.OUT_OF_SEQUENCE))
+                        ? error
+                        : behindARetry()),
             answer::completeExceptionally);
+  }
+
+  private static boolean is(Throwable error, ErrorCode code) {
+    return error instanceof FirthException refusal && refusal.code() == code;
   }
 
   private static boolean isRetriable(Throwable error) {
@@ -141,12 +171,13 @@ final class PartitionWriter {
 
   private CompletableFuture<Void> take(
       Batch batch,
+      EarlierBatches.Heard heard,
       Call call,
       long arrivedMs,
       CompletableFuture<Long> answer,
       Consumer<Throwable> fail) {
     int sentBytes = batch.body().remaining();
-    return new BatchConverter(intake, call, table, partition, batch)
+    return new BatchConverter(intake, call, table, partition, batch, heard)
         .convert()
         .exceptionallyCompose(
             error ->

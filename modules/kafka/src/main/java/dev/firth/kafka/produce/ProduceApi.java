@@ -20,6 +20,7 @@ import dev.firth.wire.Timeouts;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -58,6 +59,7 @@ public final class ProduceApi {
   /** What a connection keeps. */
   private static final class OfConnection {
     final Map<Partition, PartitionWriter> writers = new HashMap<>();
+    final BitSet refusedEpochs = new BitSet(0);
     final Set<ErrorCode> warned = EnumSet.noneOf(ErrorCode.class);
   }
 
@@ -158,11 +160,19 @@ public final class ProduceApi {
                     ? records.buffer()
                     : ByteBuffer.allocate(0));
         limitMs = batch.isIdempotent() ? limitMs : PATIENT_ANSWER_MS;
-        return stateOf(session)
+        OfConnection state = stateOf(session);
+        return state
             .writers
             .computeIfAbsent(
                 new Partition(topic, data.index()),
-                _ -> new PartitionWriter(intake, redirects, session, table, data.index()))
+                _ ->
+                    new PartitionWriter(
+                        intake,
+                        redirects,
+                        session,
+                        table,
+                        data.index(),
+                        new EarlierBatches(state.refusedEpochs)))
             .append(batch, call);
       } catch (FirthException refusal) {
         return CompletableFuture.failedFuture(refusal);

@@ -33,6 +33,8 @@ final class ProduceException extends FirthException {
       case TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
       case OUT_OF_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
       case PRODUCER_FENCED -> Errors.INVALID_PRODUCER_EPOCH;
+      // This code is final for the batch, leaves its outcome open, and stops no producer.
+      case RENUMBERED -> Errors.UNKNOWN_SERVER_ERROR;
       case NOT_OWNER -> Errors.NOT_LEADER_OR_FOLLOWER;
       // Clients retry after REQUEST_TIMED_OUT, and take the outcome to be unknown.
       default -> refusal.code().retry() ? Errors.REQUEST_TIMED_OUT : Errors.INVALID_RECORD;

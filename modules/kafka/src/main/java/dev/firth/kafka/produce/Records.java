@@ -46,20 +46,27 @@ final class Records implements Iterable<Message> {
   }
 
   /** The same for every try of the batch, however it is compressed. It is never 0. */
+  long hash() {
+    long hash = Digest.of(body);
+    return hash == 0 ? 1 : hash;
+  }
+
+  /** See {@link ProducerIds#digest}. */
   long digest() {
     ByteBuffer in = body.duplicate();
     try {
       for (int index = 0; index < count - 1; index++) {
         require(span(in) != null);
       }
-      return ProducerIds.digest(Digest.of(body), hashNext(in));
+      return ProducerIds.digest(hash(), hashNext(in));
     } catch (BufferUnderflowException | IllegalArgumentException _) {
       throw malformed();
     }
   }
 
   /**
-   * See {@link dev.firth.wire.Share#recordHashes}. They take about as much as the records at most.
+   * See {@link dev.firth.wire.ProducerBatch#recordHashes}. They take about as much as the records
+   * at most.
    */
   ByteBuffer hashes() {
     ByteBuffer in = body.duplicate();

@@ -10,6 +10,7 @@ import dev.firth.server.net.BodyBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
@@ -144,6 +146,25 @@ class ConnectionTest {
     answer.release();
     assertThat(versions.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
     assertThat(versions.apiKeys().find(ApiKeys.API_VERSIONS.id).maxVersion()).isEqualTo((short) 4);
+  }
+
+  @Test
+  void nothingOfAnAnsweredRequestIsKept() {
+    var named = new ApiVersionsRequestData().setClientSoftwareName("x".repeat(32_000));
+    List<EmbeddedChannel> channels = Stream.generate(() -> connect(null)).limit(1_000).toList();
+    long before = liveHeapBytes();
+    for (EmbeddedChannel each : channels) {
+      each.writeInbound(request(named, 4, 1));
+      assertThat(each.releaseOutbound()).isTrue();
+    }
+
+    assertThat(liveHeapBytes() - before).isLessThan(16_000_000);
+    channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+  }
+
+  private static long liveHeapBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.firth.kafka.produce;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -11,7 +12,7 @@ class EarlierBatchesTest {
   private static final CompletableFuture<Boolean> ANSWERED = completedFuture(true);
   private static final CompletableFuture<Boolean> TOLD_TO_RETRY = completedFuture(false);
 
-  private final EarlierBatches earlier = new EarlierBatches();
+  private final EarlierBatches earlier = new EarlierBatches(new BitSet());
 
   @Test
   void aSlowSuccessDoesNotHideTheRetryBehindIt() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.kafka.KafkaCluster;
+import dev.firth.runtime.Crc;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -23,6 +24,8 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -96,11 +99,64 @@ class ProduceTest {
               numbered(45, 10_000),
               new String[] {"{\"n\":49}", "no JSON"})) {
         assertThat(errorOf(node, topic, batch(1 + node, 0, again)))
-            .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+            .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
       }
     }
     assertThat(offsetOf(0, topic, batch(3, 0, numbered(50, 10_000)))).isEqualTo(50);
     assertThat(offsetOf(1, topic, batch(3, 0, numbered(50, 10_000)))).isEqualTo(50);
+  }
+
+  @Test
+  void otherRecordsNeverPassForARetryThoughTheLastIsTheSame() throws Exception {
+    String topic = "test.reused";
+    cluster.createTable(topic, "n int", BY_PRODUCER);
+    assertThat(offsetOf(0, topic, batch(0, 0, "{}", "{}"))).isEqualTo(0);
+
+    List<MemoryRecords> sameDigest =
+        Stream.of(numbered(0, 2_000))
+            .map(first -> batch(0, 0, first, "{}"))
+            .filter(other -> digestOf(other) == digestOf(batch(0, 0, "{}", "{}")))
+            .toList();
+    assertThat(sameDigest).isNotEmpty();
+    for (MemoryRecords other : sameDigest) {
+      assertThat(errorOf(0, topic, other)).isEqualTo(Errors.INVALID_RECORD);
+      assertThat(errorOf(1, topic, other)).isEqualTo(Errors.INVALID_RECORD);
+    }
+  }
+
+  private static long digestOf(MemoryRecords sent) {
+    Batch batch = Batch.parse(sent.buffer());
+    return new Records(batch, batch.body()).digest();
+  }
+
+  @Test
+  void anAcknowledgedRecordMayComeAgainUnlessItsAnswerMayHaveBeenIgnored() throws Exception {
+    try (KafkaCluster single = new KafkaCluster(1);
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), single.kafkaPort(0))) {
+      String topic = "test.equal";
+      single.createTable(topic, "n int", BY_PRODUCER);
+      assertThat(send(socket, topic, batch(0, 0, "{}")).baseOffset()).isEqualTo(0);
+      assertThat(send(socket, topic, batch(0, 1, "no JSON")).errorMessage()).contains("JSON");
+      assertThat(send(socket, topic, batch(1, 0, "{}")).baseOffset()).isEqualTo(1);
+
+      // No refusal explains these epochs, so the producer may have timed out.
+      assertThat(send(socket, topic, batch(2, 0, "{}")).errorMessage()).contains("may be stored");
+      assertThat(send(socket, topic, batch(3, 0, "{}")).errorMessage()).contains("may be stored");
+
+      assertThat(send(socket, topic, batch(4, 0, "{}", "{}")).baseOffset()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void anUnknownProducerStartsAnywhereOnceNoEarlierBatchCanFollow() throws Exception {
+    String topic = "test.unknown";
+    cluster.createTable(topic, "n int", BY_PRODUCER);
+    try (Socket socket = connect(0)) {
+      assertThat(Errors.forCode(sendOnce(socket, topic, batch(0, 8, "{}")).errorCode()))
+          .isIn(RETRIED);
+      assertThat(send(socket, topic, batch(0, 7, "{}")).baseOffset()).isEqualTo(0);
+      assertThat(send(socket, topic, batch(0, 8, "{}")).baseOffset()).isEqualTo(1);
+    }
   }
 
   private static String[] numbered(int from, int to) {
@@ -143,6 +199,40 @@ class ProduceTest {
           .contains("Row 2", "not one JSON object", "firth.kafka.value=raw");
     }
     assertThat(offsetOf(0, topic, batch(0, 2, "{}"))).isEqualTo(2);
+  }
+
+  @Test
+  void aRecordIsRescuedOnlyIfAllOfItCanBeKept() throws Exception {
+    String topic = "test.rescued";
+    cluster.createTable(
+        topic,
+        "n int, _key string",
+        Map.of("firth.bucketing", "producer", "firth.bad-rows", "rescue"));
+    byte[] text = "{}".getBytes(UTF_8);
+    byte[] noText = {(byte) 200};
+    Header[] oddHeader = {new RecordHeader("~~", text)};
+
+    for (var bad :
+        Map.of(
+                "_key", one(new SimpleRecord(1_000, noText, text)),
+                "_timestamp", one(new SimpleRecord(Long.MAX_VALUE / 5, text, text)),
+                "_headers", withoutText(one(new SimpleRecord(1_000, text, text, oddHeader))))
+            .entrySet()) {
+      assertThat(send(0, topic, bad.getValue()).errorMessage()).contains(bad.getKey());
+    }
+    assertThat(offsetOf(0, topic, one(new SimpleRecord(1_000, text, noText)))).isEqualTo(0);
+  }
+
+  private static MemoryRecords one(SimpleRecord record) {
+    return MemoryRecords.withIdempotentRecords(Compression.NONE, 42, (short) 0, 0, record);
+  }
+
+  /** Puts a byte that UTF-8 lacks in the last header's key, which Java's client cannot do. */
+  private static MemoryRecords withoutText(MemoryRecords batch) {
+    ByteBuffer bytes = batch.buffer();
+    bytes.put(bytes.limit() - 4, (byte) 255);
+    bytes.putInt(17, Crc.of(bytes.slice(21, bytes.limit() - 21)));
+    return batch;
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.firth.kafka.KafkaCluster;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.InvalidRecordException;
@@ -39,6 +40,42 @@ class RefusedBatchTest {
       assertThatThrownBy(bad::get).hasCauseInstanceOf(InvalidRecordException.class);
       assertThat(slow.get().offset()).isEqualTo(1);
       assertThat(producer.send(record("{}")).get().offset()).isEqualTo(2);
+    }
+  }
+
+  /** The second record's request times out with the first's, at the first record's deadline. */
+  @Test
+  void aRecordThatTimesOutDoesNotDoubleTheNext() throws Exception {
+    try (KafkaCluster cluster = new KafkaCluster(1);
+        var producer =
+            new KafkaProducer<>(
+                cluster.config("request.timeout.ms", 2_000, "delivery.timeout.ms", 2_010),
+                new StringSerializer(),
+                new StringSerializer())) {
+      cluster.createTable(TOPIC, "n int", Map.of("firth.bucketing", "producer"));
+      long before = offsetOfNewRecord(producer);
+
+      CompletableFuture<Void> released = new CompletableFuture<>();
+      var _ = cluster.delayLogUntil(released);
+      var first = producer.send(record("{\"n\":1}"));
+      Thread.sleep(1_500);
+      var _ = producer.send(record("{\"n\":2}"));
+      assertThatThrownBy(first::get).isInstanceOf(ExecutionException.class);
+      released.complete(null);
+      producer.flush();
+
+      assertThat(offsetOfNewRecord(producer)).isGreaterThan(before);
+      String rows = cluster.send("GET", "/api/tables/" + TOPIC + "/buckets/0/rows?offset=0", "");
+      assertThat(rows.lines().filter(row -> row.contains("\"n\":2"))).hasSizeLessThan(2);
+    }
+  }
+
+  /** Tries again if a busy machine lets the record time out. */
+  private static long offsetOfNewRecord(KafkaProducer<String, String> producer) throws Exception {
+    try {
+      return producer.send(new ProducerRecord<>(TOPIC, 0, "key", "{}")).get().offset();
+    } catch (ExecutionException _) {
+      return offsetOfNewRecord(producer);
     }
   }
 

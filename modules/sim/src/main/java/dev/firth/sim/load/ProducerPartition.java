@@ -11,6 +11,7 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Place;
+import dev.firth.wire.ProducerBatch;
 import dev.firth.wire.ProducerIds;
 import dev.firth.wire.Share;
 import java.nio.ByteBuffer;
@@ -206,7 +207,8 @@ final class ProducerPartition {
     StreamLayout layout = table.layout();
     return new Share(table.ref(), bucket, id, Place.ALONE, layout.schemaId(), rowCount, rows)
         .on(new Basis(layout.revision(), layout.spec().specId(), Basis.Claim.NEW))
-        .named(id, digest);
+        .named(id, digest)
+        .withBatch(new ProducerBatch(digest, 0, ByteBuffer.allocate(0)));
   }
 
   private void submit(Share share, String to, Consumer<Answer> then) {
