@@ -121,6 +121,20 @@ def test_compressed_bytes_are_not_rescued_as_rows(cluster: DevCluster, table: st
         assert outcome(post(cluster, table, encoding, body, encoding)) == "new"
 
 
+def test_arrow_values_that_no_column_holds_are_kept_whole(cluster: DevCluster, table: str) -> None:
+    create(cluster, table, {**RESCUE, "firth.unknown-fields": "add"})
+    counts = {"wait": 5, "day": 86_400_001, "clock": 90_000_000_000}
+    types = {"wait": pa.duration("s"), "day": pa.date64(), "clock": pa.time64("us")}
+    columns = {name: pa.array([counts[name]]).view(types[name]) for name in counts}
+
+    answer = put(cluster, table, "w:1", pa.record_batch({"robot": ["a"], **columns}))
+
+    assert outcome(answer) == "new"
+    [row] = cluster.read(table, 1).to_pylist()
+    assert json.loads(row["_bad_row"]) == {"robot": "a", **counts}
+    assert "wait" not in row
+
+
 def test_bad_rows_are_listed_and_kept(cluster: DevCluster, table: str) -> None:
     create(cluster, table, {})
     body = lines({"robot": "a", "n": 1, "new": [1]}, {"robot": "b", "n": "x"}, {"robot": "c"})

@@ -13,6 +13,8 @@ The JDK's gzip reader ends silently at a later member with a damaged header, whi
 
 ## Protobuf
 
+This was [replaced](protobuf-straight-to-rows.md) after 0.4.0.
+
 The library parses each message, which is then printed as JSON and read like any other row. A decoder straight to rows would be faster, but would repeat the rules for types, rescue and new columns, and protobuf's own for merged and packed fields. It was not built.
 The library's own printer drops unknown fields, so it is not used. A parsed message can be far larger than its bytes, hence the limit of 1 MiB.
 

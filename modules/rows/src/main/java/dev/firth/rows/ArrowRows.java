@@ -25,7 +25,9 @@ public final class ArrowRows {
   /** Takes the flatbuffer Message, as in FlightData's data_header. */
   public static ArrowRows bind(RowSchema schema, ByteBuffer schemaMessage) {
     boolean takesUnknown = schema.rescuesFields() || schema.rules().addsFields();
-    var rules = new BatchReader.Rules(schema.times(), takesUnknown, schema.rescuesRows());
+    var rules =
+        new BatchReader.Rules(
+            schema.times(), takesUnknown, schema.rescuesRows(), JsonRowWriter::keyText);
     return new ArrowRows(
         Messages.guarded(() -> new BatchReader(schema.row(), rules, schemaMessage)));
   }

@@ -46,9 +46,10 @@ final class NewColumns implements UnknownFields {
   NewColumns(int columns, int maxColumns) {
     room = maxColumns - columns;
     advice =
-        ("Adding it needs a token with the scope 'evolve', at most %d columns in all (%s), and a name"
+        ("Adding it needs a token with the scope 'evolve', at most %d columns in all (%s), a type"
+                + " that a column can have, at most %d levels, and a name"
                 + " of up to 128 characters, without a dot, that differs from the others by more than case")
-            .formatted(maxColumns, WriteRules.MAX_COLUMNS);
+            .formatted(maxColumns, WriteRules.MAX_COLUMNS, MOST_DEPTH);
   }
 
   @Override
@@ -119,7 +120,7 @@ final class NewColumns implements UnknownFields {
     if (fits
         && isFree(step, shape.parts.keySet())
         && rest.stream().allMatch(name -> name.equals(ELEMENT) || isFree(name, Set.of()))
-        && hasGoodNames(type)) {
+        && canBeColumn(type)) {
       for (String name : rest) {
         shape = shape.parts.computeIfAbsent(name, _ -> new Shape());
       }
@@ -133,9 +134,9 @@ final class NewColumns implements UnknownFields {
     return NAME.matcher(name).matches() && taken.stream().noneMatch(name::equalsIgnoreCase);
   }
 
-  private static boolean hasGoodNames(Type type) {
+  private static boolean canBeColumn(Type type) {
     if (type.isPrimitiveType()) {
-      return true;
+      return type.typeId() != Type.TypeID.UNKNOWN;
     }
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     List<NestedField> fields = type.asNestedType().fields();
@@ -145,7 +146,7 @@ final class NewColumns implements UnknownFields {
                 field ->
                     isFree(field.name(), Set.of())
                         && names.add(field.name())
-                        && hasGoodNames(field.type()));
+                        && canBeColumn(field.type()));
   }
 
   private Type widen(int id, Type type, AtomicInteger ids) {

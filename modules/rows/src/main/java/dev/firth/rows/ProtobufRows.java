@@ -1,28 +1,21 @@
 package dev.firth.rows;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.DynamicMessage;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.SentRow;
 import dev.firth.rows.format.Swelling;
-import dev.firth.rows.text.JsonRow;
-import dev.firth.wire.Limits;
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Reads a write from protobuf messages, by the table's descriptor. Each is read as its JSON form
- * would be, so both formats share their rules about names, types and rows that do not fit.
- */
+/** Reads a write from protobuf messages, by the table's descriptor. */
 public final class ProtobufRows {
   private static final int MESSAGE_BYTES = 1 << 20;
 
-  /** A message of empty messages takes about so many times its size once it is parsed. */
-  private static final int PARSED_TIMES = 100;
+  /** Two bytes can be a nested message or group, which takes about 200 once it is parsed. */
+  private static final int PARSED_TIMES = 128;
 
   private ProtobufRows() {}
 
@@ -52,9 +45,8 @@ public final class ProtobufRows {
   private static final class Row implements SentRow<RuntimeException> {
     private final Descriptor type;
     private final byte[] body;
-    private final Bytes json = new Bytes(1024, Limits.WRITE_BYTES);
-    private final ProtobufJson printer = new ProtobufJson(json);
-    private final JsonRow asJson;
+    private final ProtobufEncoder encoder;
+    private @Nullable ProtobufMessage message;
     private int from;
     private int length;
 
@@ -63,9 +55,7 @@ public final class ProtobufRows {
       this.body = body;
       type = schema.protobuf();
       Bytes out = conversion.begin(body.length + 64);
-      asJson = new JsonRow(schema.row(), out, schema.times(), conversion.unknownFields());
-      asJson.declareTypes(
-          (struct, name) -> ProtobufTypes.ofField(type, schema.row(), struct, name));
+      encoder = new ProtobufEncoder(schema, out, conversion.unknownFields());
     }
 
     Row at(int messageAt, int messageBytes) {
@@ -76,29 +66,23 @@ public final class ProtobufRows {
 
     @Override
     public void encode() {
-      json.truncate(0);
+      message = null;
       if (length > MESSAGE_BYTES) {
         throw new BadValue("", "a protobuf message may take at most " + MESSAGE_BYTES + " bytes");
       }
-      Swelling.growingTo((long) PARSED_TIMES * length);
+      Swelling.needing((long) PARSED_TIMES * length);
       try {
-        printer.print(DynamicMessage.newBuilder(type).mergeFrom(body, from, length).buildPartial());
-      } catch (InvalidProtocolBufferException _) {
+        message = ProtobufMessage.parse(type, original());
+      } catch (IOException _) {
         throw new BadValue("", "malformed protobuf");
       }
-      try (JsonParser parser = asJson.open(json.array(), 0, json.size())) {
-        parser.nextToken();
-        asJson.encode();
-      } catch (IOException _) {
-        json.truncate(0);
-        throw new BadValue("", "a map's key is too long");
-      }
+      encoder.encode(message);
     }
 
     @Override
     public void salvage(Cells cells) {
-      if (json.size() > 0) {
-        asJson.salvage(cells);
+      if (message != null) {
+        encoder.salvage(message, cells);
       }
     }
 

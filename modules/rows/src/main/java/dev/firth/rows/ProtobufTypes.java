@@ -8,7 +8,6 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.firth.rows.format.BadValue;
-import dev.firth.rows.format.Field;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.Base64;
@@ -21,7 +20,6 @@ import java.util.stream.Stream;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
-import org.jspecify.annotations.Nullable;
 
 /** A table's protobuf descriptor, and the column types of its fields. */
 final class ProtobufTypes {
@@ -69,44 +67,30 @@ final class ProtobufTypes {
   /** Whether it is one of Google's messages that make a single value optional. */
   static boolean isWrapper(Descriptor message) {
     return message.getFile().getName().equals("google/protobuf/wrappers.proto")
-        && message.getFields().size() == 1;
+        && message.getFieldCount() == 1
+        && isScalar(message.getField(0));
   }
 
-  /** The type for a new column. Throws {@link BadValue} if the descriptor gives none. */
-  static Type ofField(Descriptor row, Field columns, Field struct, String name) {
-    String path = struct.pathOf(name);
-    Descriptor message = messageOf(row, columns, struct);
-    if (message != null && message.findFieldByName(name) instanceof FieldDescriptor field) {
-      return new ProtobufTypes(path).typeOf(field, 0);
-    }
-    throw new BadValue(path, "the table's descriptor has no such field")
-        .advising("Set " + WriteRules.PROTOBUF_DESCRIPTOR + " to the sender's");
+  /** The library believes any message that calls itself a map's entry. */
+  static boolean isMap(FieldDescriptor field) {
+    return field.isMapField()
+        && field.getMessageType().getFieldCount() == 2
+        && isScalar(field.getMessageType().getField(0));
   }
 
-  /** The message that fills a struct somewhere in a column. */
-  private static @Nullable Descriptor messageOf(Descriptor message, Field column, Field struct) {
-    if (column.id == struct.id) {
-      return message;
-    } else if (column.type.isListType()) {
-      return messageOf(message, column.children[0], struct);
-    }
-    // A map's entry is a message with the same names as a map column's children.
-    for (FieldDescriptor field : message.getFields()) {
-      int index = column.indexOf(field.getName());
-      if (index >= 0
-          && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
-          && messageOf(field.getMessageType(), column.children[index], struct)
-              instanceof Descriptor found) {
-        return found;
-      }
-    }
-    return null;
+  private static boolean isScalar(FieldDescriptor field) {
+    return !field.isRepeated() && field.getJavaType() != FieldDescriptor.JavaType.MESSAGE;
+  }
+
+  /** The type for a new column. Throws {@link BadValue} if none can hold the field. */
+  static Type ofField(FieldDescriptor field, String path) {
+    return new ProtobufTypes(path).typeOf(field, 0);
   }
 
   private Type typeOf(FieldDescriptor field, int depth) {
     if (depth > MOST_DEPTH || ++fields > MOST_FIELDS) {
       throw new BadValue(path, "its message contains itself, or is too large for a column");
-    } else if (field.isMapField()) {
+    } else if (isMap(field)) {
       List<FieldDescriptor> entry = field.getMessageType().getFields();
       return Types.MapType.ofOptional(
           0, 1, typeOf(entry.get(0), depth + 1), typeOf(entry.get(1), depth + 1));

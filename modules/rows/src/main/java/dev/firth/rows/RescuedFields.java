@@ -4,6 +4,7 @@ import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.JsonText;
+import dev.firth.rows.format.LegacyReading;
 import dev.firth.rows.format.Swelling;
 import dev.firth.rows.format.UnknownFields;
 import dev.firth.wire.Limits;
@@ -39,15 +40,15 @@ final class RescuedFields implements UnknownFields {
 
   @Override
   public void wereIn(int mark, Field collection, String item) {
+    // The item takes the place of ".element" or ".value".
+    int itemEnd = collection.children[collection.children.length - 1].path.length();
     for (int i = mark; i < fields.size(); i++) {
       Found field = fields.get(i);
-      // This takes the place of ".element" or ".value".
-      String path =
-          collection.path
-              + "["
-              + item
-              + "]"
-              + field.path.substring(field.path.indexOf('.', collection.path.length() + 1));
+      int rest =
+          LegacyReading.isActive()
+              ? field.path.indexOf('.', collection.path.length() + 1)
+              : itemEnd;
+      String path = collection.path + "[" + item + "]" + field.path.substring(rest);
       fields.set(i, new Found(counted(path), field.from, field.to));
     }
   }
@@ -62,7 +63,13 @@ final class RescuedFields implements UnknownFields {
   Bytes encode() {
     fields.sort(Comparator.comparing(Found::path));
     object.truncate(0);
+    String previous = null;
     for (Found field : fields) {
+      // A reader of the object would keep only one of the values.
+      if (field.path.equals(previous) && !LegacyReading.isActive()) {
+        throw new BadValue(BadValue.shorten(field.path), "it is given twice");
+      }
+      previous = field.path;
       object.putByte(object.size() == 0 ? '{' : ',');
       JsonText.quote(field.path, object);
       object.putByte(':');

@@ -1,6 +1,7 @@
 package dev.firth.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.types.Types;
@@ -63,6 +65,27 @@ class ConversionTest {
         .isEqualTo("{'o':{'a': [1]},'stops[1].eta':'\\u00e9','z':1.10}".replace('\'', '"'));
     assertThat(row.getField("seq")).isEqualTo(1L);
     assertThat(row.getField("_bad_reason")).isNull();
+  }
+
+  @Test
+  void twoUnknownFieldsWithOnePathMakeABadRow() {
+    for (String fields : List.of("'u':1,'u':2", "'stops':[{'u':1}],'stops[0].u':2")) {
+      Record row = read(RESCUING, "{'key':'a','seq':1," + fields + "}").getFirst();
+
+      assertThat(row.getField("_bad_reason")).asString().endsWith("u: it is given twice");
+      assertThat(row.getField("_rescued")).isNull();
+    }
+  }
+
+  @Test
+  void everyNodeNamesTheSameOfAMapsRepeatedKeys() {
+    var map = Types.MapType.ofOptional(3, 4, Types.LongType.get(), Types.LongType.get());
+    RowSchema rescuing = Layouts.with(Layouts.of(map), WriteRules.BAD_ROWS, "rescue");
+    String entries = IntStream.range(0, 1000).mapToObj(i -> "'" + i + "':1").collect(joining(","));
+
+    Record row = read(rescuing, "{'key':'a','v':{" + entries + "," + entries + "}}").getFirst();
+
+    assertThat(row.getField("_bad_reason")).isEqualTo("v: the key '0' is given twice");
   }
 
   @Test

@@ -53,6 +53,7 @@ final class Layouts {
           ParquetEncoder.encodeUnlogged(
               schema, part.bytes(), part.rowCount(), UnpooledByteBufAllocator.DEFAULT)) {
         records.addAll(Reference.read(schema.schema(), file));
+        file.bytes().release();
       }
     }
     return records;

@@ -178,6 +178,22 @@ class TrueRetriesTest {
   }
 
   @Test
+  void aWriteWhosePathsTheLastReleaseShortened() throws Exception {
+    create("t.paths", "v list<list<struct<a int>>>");
+    String rescue =
+        """
+        {"requirements": [], "updates": [
+          {"action": "set-properties", "updates": {"firth.unknown-fields": "rescue"}}]}
+        """;
+    assertThat(cluster.send(0, "POST", "/iceberg/v1/namespaces/t/tables/paths", rescue).status())
+        .isEqualTo(200);
+    assertThat(post("t.paths", "[[{}]], \"_rescued\": \"{\\\"v[0].u\\\":1}\"")).isEqualTo("new");
+
+    assertThat(post("t.paths", "[[{\"u\":1}]]")).isEqualTo("duplicate");
+    assertThat(post("t.paths", "[[{\"u\":2}]]")).isEqualTo("id_reused");
+  }
+
+  @Test
   void anIdThatHttpWouldTrimIsRefused() {
     TableWriter table = create("t.blanks", "v int");
 

@@ -11,6 +11,7 @@ import dev.firth.rows.format.UnknownFields;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchReader {
   /** What a table does with values that it cannot take as they are. */
-  public record Rules(TimeRules times, boolean takesUnknownFields, boolean rescuesRows) {}
+  public record Rules(
+      TimeRules times, boolean takesUnknownFields, boolean rescuesRows, KeySpelling keys) {}
+
+  /** Spells a map's encoded key, for the path of a rescued field. */
+  public interface KeySpelling {
+    String of(Field key, ByteBuffer rows, int at) throws IOException;
+  }
 
   private final List<Dictionary> dictionaries = new ArrayList<>();
   private final Binder.Struct rows;

@@ -8,9 +8,13 @@ import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
+import dev.firth.rows.format.LegacyReading;
 import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.format.RowChecker;
 import dev.firth.rows.format.SentRow;
 import dev.firth.rows.format.UnknownFields;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -175,7 +179,7 @@ final class Binder {
         new Binder(
             dictionaries,
             asJson,
-            new BatchReader.Rules(rules.times(), false, rules.rescuesRows()),
+            new BatchReader.Rules(rules.times(), false, rules.rescuesRows(), rules.keys()),
             () -> null);
     return Dictionary.bind(field, column.path, binder.values(column, field), dictionaries);
   }
@@ -220,7 +224,7 @@ final class Binder {
           elements,
           (items, from, count, out) -> {
             out.putVarint(count);
-            copyItems(column, element, elements, items, from, count, out);
+            copyItems(column, element, elements, items, from, count, out, Integer::toString);
           });
     }
     // Polars has no map type, and sends a list of key and value structs, as a map is underneath.
@@ -284,15 +288,64 @@ final class Binder {
         throw new BadValue(map, "an entry is null");
       }
     }
+    int firstKey = out.size();
     for (int side = 0; side < sides.length; side++) {
+      Field item = map.children[side];
       Array array = entries.children()[side];
       Objects.checkFromIndexSize(from, count, array.length());
-      copyItems(map, map.children[side], sides[side], array, from, count, out);
+      IntFunction<String> names;
+      if (LegacyReading.isActive()) {
+        names = Integer::toString;
+      } else if (side == 1) {
+        names = new KeyTexts(map.children[0], out, firstKey);
+      } else {
+        names =
+            _ -> {
+              throw new BadValue(item, "a map's key has a field that the table lacks");
+            };
+      }
+      copyItems(map, item, sides[side], array, from, count, out, names);
     }
   }
 
+  /** Spells a map's encoded keys, which must be asked for in order. */
+  private final class KeyTexts implements IntFunction<String> {
+    private final Field key;
+    private final Bytes rows;
+    private int at;
+    private int index;
+
+    KeyTexts(Field key, Bytes rows, int firstKey) {
+      this.key = key;
+      this.rows = rows;
+      at = firstKey;
+    }
+
+    @Override
+    public String apply(int wanted) {
+      for (; index < wanted; index++) {
+        at = RowBytes.skip(key, rows.view(), at);
+      }
+      // Only a key within its type's range can be spelled.
+      var _ = new RowChecker(key, rows.view()).value(key, at);
+      try {
+        return rules.keys().of(key, rows.view(), at);
+      } catch (IOException impossible) {
+        throw new UncheckedIOException(impossible);
+      }
+    }
+  }
+
+  /** {@code names} gives what stands for an item in the paths of its rescued fields. */
   private void copyItems(
-      Field collection, Field item, Vector vector, Array array, int from, int count, Bytes out) {
+      Field collection,
+      Field item,
+      Vector vector,
+      Array array,
+      int from,
+      int count,
+      Bytes out,
+      IntFunction<String> names) {
     UnknownFields unknown = unknownFields.get();
     int bitmap = out.putZeros(item.required ? 0 : RowBytes.bitmapBytes(count));
     for (int i = 0; i < count; i++) {
@@ -303,7 +356,7 @@ final class Binder {
         int mark = unknown == null ? 0 : unknown.mark();
         vector.copier().copy(array, from + i, out);
         if (unknown != null && unknown.mark() > mark) {
-          unknown.wereIn(mark, collection, Integer.toString(i));
+          unknown.wereIn(mark, collection, names.apply(i));
         }
       } else if (item.required) {
         throw new BadValue(item, "a value is required");

@@ -7,10 +7,12 @@ import dev.firth.rows.arrow.Vector.Layout;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.JsonText;
+import dev.firth.rows.format.LegacyReading;
 import dev.firth.rows.format.RowBytes;
 import dev.firth.rows.format.UnknownFields;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -170,8 +172,9 @@ final class JsonBinder {
       case Type.Bool ->
           scalar(Types.BooleanType.get(), (array, i) -> RowBytes.bit(array.buffers()[0], 0, i));
       case Type.Int -> integers(field.details(new Int()));
+      // A long column would lose the unit.
       case Type.Duration ->
-          scalar(Types.LongType.get(), (array, i) -> array.integer(0, i, 8, true));
+          scalar(Types.UnknownType.get(), (array, i) -> array.integer(0, i, 8, true));
       case Type.FloatingPoint -> floats(field.details(new FloatingPoint()));
       case Type.Decimal -> decimals(field.details(new Decimal()));
       case Type.Date, Type.Time, Type.Timestamp -> times(field);
@@ -278,6 +281,9 @@ final class JsonBinder {
         type,
         (array, i) -> {
           long count = array.integer(0, i, bytes, true);
+          if (!isSpelledWhole(type, unit, count) && !LegacyReading.isActive()) {
+            return count;
+          }
           try {
             return '"'
                 + form.format(
@@ -287,6 +293,17 @@ final class JsonBinder {
             return count;
           }
         });
+  }
+
+  /** A date's text leaves out the time of day, and a time's text the days. */
+  private static boolean isSpelledWhole(
+      org.apache.iceberg.types.Type type, TimeUnit unit, long count) {
+    long day = unit.convert(Duration.ofDays(1));
+    return switch (type.typeId()) {
+      case DATE -> count % day == 0;
+      case TIME -> count >= 0 && count < day;
+      default -> true;
+    };
   }
 
   private static Bound scalar(org.apache.iceberg.types.Type type, Spelling spelling) {

@@ -38,7 +38,6 @@ final class Scalars {
   static final List<TimeUnit> UNITS =
       List.of(TimeUnit.SECONDS, TimeUnit.MILLISECONDS, TimeUnit.MICROSECONDS, TimeUnit.NANOSECONDS);
 
-  private static final double EXACT_DOUBLES = 0x1p53;
   private static final int INLINE_VIEW_BYTES = 12;
 
   interface BytesCopier {
@@ -100,29 +99,28 @@ final class Scalars {
     Int type = field.details(new Int());
     int bytes = integerBytes(type.bitWidth());
     boolean signed = type.isSigned();
-    require(isExact(column) || isFloating(column), column, field);
+    require(Values.isNumeric(column), column, field);
     return (array, i, out) -> {
       long value = array.integer(0, i, bytes, signed);
       if (value < 0 && !signed) {
-        putNumber(column, new BigDecimal(Long.toUnsignedString(value)), out);
-      } else if (column.kind == Kind.INT || column.kind == Kind.LONG) {
-        Values.putInteger(column, value, out);
+        Values.putNumber(column, new BigDecimal(Long.toUnsignedString(value)), out);
       } else {
-        putNumber(column, BigDecimal.valueOf(value), out);
+        Values.putNumber(column, value, out);
       }
     };
   }
 
   private static Copier floats(Field column, ArrowField field) {
-    require(isExact(column) || isFloating(column), column, field);
+    require(Values.isNumeric(column), column, field);
     return switch (field.details(new FloatingPoint()).precision()) {
       case Precision.HALF ->
           (array, i, out) ->
-              putFloating(column, Float.float16ToFloat(array.buffers()[0].getShort(2 * i)), out);
+              Values.putFloating(
+                  column, Float.float16ToFloat(array.buffers()[0].getShort(2 * i)), out);
       case Precision.SINGLE ->
-          (array, i, out) -> putFloating(column, array.buffers()[0].getFloat(4 * i), out);
+          (array, i, out) -> Values.putFloating(column, array.buffers()[0].getFloat(4 * i), out);
       case Precision.DOUBLE ->
-          (array, i, out) -> putFloating(column, array.buffers()[0].getDouble(8 * i), out);
+          (array, i, out) -> Values.putFloating(column, array.buffers()[0].getDouble(8 * i), out);
       default -> throw field.cannotFill(column);
     };
   }
@@ -131,7 +129,7 @@ final class Scalars {
     Decimal type = field.details(new Decimal());
     int bits = type.bitWidth();
     int scale = type.scale();
-    require(isExact(column) && List.of(32, 64, 128, 256).contains(bits), column, field);
+    require(Values.isExact(column) && List.of(32, 64, 128, 256).contains(bits), column, field);
     return (array, i, out) -> Values.putExact(column, decimal(array, i, bits, scale), out);
   }
 
@@ -197,34 +195,8 @@ final class Scalars {
     return value == Long.MIN_VALUE || value == Long.MAX_VALUE;
   }
 
-  private static void putNumber(Field column, BigDecimal value, Bytes out) {
-    if (!isFloating(column)) {
-      Values.putExact(column, value, out);
-    } else if (new BigDecimal(value.doubleValue()).compareTo(value) == 0) {
-      putFloating(column, value.doubleValue(), out);
-    } else {
-      throw BadValue.doesNotFit(column, value);
-    }
-  }
-
-  /**
-   * pandas turns an integer column that has nulls into floats, so whole ones fill exact columns.
-   */
-  private static void putFloating(Field column, double value, Bytes out) {
-    if (column.kind == Kind.DOUBLE) {
-      out.putLong(Double.doubleToLongBits(value));
-    } else if (column.kind == Kind.FLOAT && ((float) value == value || Double.isNaN(value))) {
-      out.putInt(Float.floatToIntBits((float) value));
-    } else if (column.kind != Kind.FLOAT && Math.abs(value) < EXACT_DOUBLES) {
-      Values.putExact(column, BigDecimal.valueOf(value), out);
-    } else {
-      throw BadValue.doesNotFit(column, value);
-    }
-  }
-
   private static BytesCopier bytes(Field column, ArrowField field) {
-    Kind kind = column.kind;
-    require(kind == Kind.STRING || kind == Kind.BINARY || kind == Kind.FIXED, column, field);
+    require(Values.holdsBytes(column), column, field);
     boolean text = List.of(Type.Utf8, Type.LargeUtf8, Type.Utf8View).contains(field.type());
     if (text && column.type.typeId() == TypeID.UUID) {
       return (source, from, length, out) ->
@@ -259,15 +231,6 @@ final class Scalars {
             bytes.copy(array.buffers()[1 + buffer], views.getInt(16 * i + 12), length, out);
           }
         });
-  }
-
-  private static boolean isExact(Field column) {
-    TypeID type = column.type.typeId();
-    return type == TypeID.INTEGER || type == TypeID.LONG || type == TypeID.DECIMAL;
-  }
-
-  private static boolean isFloating(Field column) {
-    return column.kind == Kind.FLOAT || column.kind == Kind.DOUBLE;
   }
 
   private static void require(boolean converts, Field column, ArrowField field) {

@@ -21,13 +21,18 @@ public final class MapKeys {
       at = end;
     }
     Arrays.sort(byHash);
+    // A rescued row's reason is compared in a retry, so the hash must not choose the key it names.
+    int firstRepeat = Integer.MAX_VALUE;
     for (int i = 1; i < count; i++) {
-      for (int j = i - 1; j >= 0 && byHash[j] >> 32 == byHash[i] >> 32; j--) {
-        int at = (int) byHash[i];
+      int at = (int) byHash[i];
+      for (int j = i - 1; at < firstRepeat && j >= 0 && byHash[j] >> 32 == byHash[i] >> 32; j--) {
         if (bytes(key, rows, at).equals(bytes(key, rows, (int) byHash[j]))) {
-          throw new BadValue(map, describe(key, rows, at) + " is given twice");
+          firstRepeat = at;
         }
       }
+    }
+    if (firstRepeat != Integer.MAX_VALUE) {
+      throw new BadValue(map, describe(key, rows, firstRepeat) + " is given twice");
     }
   }
 

@@ -27,4 +27,12 @@ final class JsonLimits extends StreamReadConstraints {
     super.validateStringLength(length);
     Swelling.needing(BYTES_PER_CHAR * length);
   }
+
+  @Override
+  public void validateNameLength(int length) throws StreamConstraintsException {
+    if (length > DEFAULT_MAX_NAME_LEN) {
+      throw new StreamConstraintsException(
+          "a name or a map's key may take at most " + DEFAULT_MAX_NAME_LEN + " bytes");
+    }
+  }
 }

@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,6 @@ public final class JsonRow implements SentRow<IOException> {
   private final Field columns;
   private final RowParser parser;
   private final @Nullable UnknownFields unknown;
-  private @Nullable BiFunction<Field, String, Type> declaredTypes;
   private boolean typed;
   private byte[] text = new byte[0];
   private @Nullable JsonParser json;
@@ -52,11 +50,6 @@ public final class JsonRow implements SentRow<IOException> {
     this.columns = columns;
     this.unknown = unknown;
     parser = new RowParser(columns, out, times, unknown, this::takeUnknown);
-  }
-
-  /** Gives the types of a struct's unknown fields, which are otherwise inferred from the values. */
-  public void declareTypes(BiFunction<Field, String, Type> types) {
-    declaredTypes = types;
   }
 
   /** From now on, the JSON is {@link dev.firth.wire.TypedJson}. */
@@ -187,19 +180,15 @@ public final class JsonRow implements SentRow<IOException> {
       int from = base + (int) in.currentTokenLocation().getByteOffset();
       in.skipChildren();
       in.finishToken();
-      requireNonNull(unknown).found(struct, name, new Unknown(struct, name, from, position()));
+      requireNonNull(unknown).found(struct, name, new Unknown(from, position()));
     }
   }
 
   private final class Unknown implements UnknownFields.Value {
-    private final Field struct;
-    private final String name;
     private final int from;
     private final int to;
 
-    Unknown(Field struct, String name, int from, int to) {
-      this.struct = struct;
-      this.name = name;
+    Unknown(int from, int to) {
       this.from = from;
       this.to = to;
     }
@@ -211,10 +200,6 @@ public final class JsonRow implements SentRow<IOException> {
 
     @Override
     public void describe(BiConsumer<List<String>, Type> parts) {
-      if (declaredTypes != null) {
-        parts.accept(List.of(), declaredTypes.apply(struct, name));
-        return;
-      }
       unchecked(
           () -> {
             try (JsonParser value = UTF8_JSON.createParser(text, from, to - from)) {

@@ -9,16 +9,12 @@ import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
-import dev.firth.rows.format.MapKeys;
-import dev.firth.rows.format.RowBytes;
 import dev.firth.rows.format.TimeRules;
 import dev.firth.rows.format.UnknownFields;
 import dev.firth.rows.format.Values;
-import dev.firth.wire.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -78,17 +74,21 @@ public final class RowParser {
   /**
    * A parser of writes. Unlike an import's, their columns' types were not guessed from the text.
    */
+  public RowParser(Field row, Bytes out, TimeRules times) {
+    this(row, out);
+    this.times = times;
+    takesQuotedIntegers = true;
+  }
+
   RowParser(
       Field row,
       Bytes out,
       TimeRules times,
       @Nullable UnknownFields unknown,
       UnknownHandler handler) {
-    this(row, out);
-    this.times = times;
+    this(row, out, times);
     this.unknown = unknown;
     unknownHandler = unknown == null ? null : handler;
-    takesQuotedIntegers = true;
   }
 
   /** From now on, the JSON is {@link dev.firth.wire.TypedJson}. */
@@ -145,7 +145,8 @@ public final class RowParser {
     }
   }
 
-  private void json(Field field, String text) {
+  /** Appends the value of some JSON. */
+  public void json(Field field, String text) {
     try (JsonParser json = JSON.createParser(text)) {
       json.nextToken();
       value(field, json);
@@ -199,13 +200,18 @@ public final class RowParser {
             ? utf8.copyString(out)
             : field.kind == Kind.BINARY && utf8.copyBase64(out))) {
       return;
-    } else if (times.truncates() && truncatedTime(field, json)) {
-      return;
     } else if ((field.kind == Kind.STRING || field.type instanceof Types.TimestampType)
         && plain(field, json)) {
       return;
     }
-    String text = json.getText();
+    string(field, json.getText());
+  }
+
+  /** Appends the value that a JSON string with this text stands for. */
+  public void string(Field field, String text) {
+    if (times.truncates() && truncatedTime(field, text)) {
+      return;
+    }
     if (field.typeId == TypeID.TIMESTAMP && takesQuotedIntegers && EPOCH.matcher(text).matches()) {
       out.putLong(epochMicros(field, text));
       return;
@@ -218,31 +224,29 @@ public final class RowParser {
           default -> true;
         };
     if (!hasTextForm) {
-      throw wrongType(field, json);
+      throw wrongType(field, "the string '" + BadValue.shorten(text) + "'");
     }
     try {
       TextValues.write(field, text, out);
     } catch (BadValue bad) {
       int size = out.size();
-      boolean tooFine = truncatedTime(field, json);
+      boolean tooFine = truncatedTime(field, text);
       out.truncate(size);
       throw tooFine ? bad.advising(TimeRules.NANOS_ADVICE) : bad;
     }
   }
 
   /** Writes the string, cut to microseconds, if it is a time that fits the field. */
-  private boolean truncatedTime(Field field, JsonParser json) throws IOException {
+  private boolean truncatedTime(Field field, String time) {
     if (field.typeId != TypeID.TIMESTAMP && field.typeId != TypeID.TIME) {
       return false;
     }
-    char[] text = json.getTextCharacters();
-    int from = json.getTextOffset();
-    int to = from + json.getTextLength();
+    char[] text = time.toCharArray();
     try {
       out.putLong(
           field.typeId == TypeID.TIME
-              ? IsoTimes.microOfDay(text, from, to, true)
-              : IsoTimes.epochMicros(text, from, to, true));
+              ? IsoTimes.microOfDay(text, 0, text.length, true)
+              : IsoTimes.epochMicros(text, 0, text.length, true));
       return true;
     } catch (DateTimeException _) {
       return false;
@@ -279,16 +283,24 @@ public final class RowParser {
         }
       }
       case TIMESTAMP -> {
-        long count = isLong ? json.getLongValue() : 0;
-        if (isLong && times.epochUnit() != null) {
-          out.putLong(times.micros(field, count));
-        } else if (count >= LEAST_MICROS && count < MOST_MICROS) {
-          out.putLong(count);
+        if (isLong) {
+          epochTime(field, json.getLongValue());
         } else {
           out.putLong(epochMicros(field, json.getText()));
         }
       }
       default -> throw wrongType(field, json);
+    }
+  }
+
+  /** Appends the timestamp that a whole number stands for. */
+  public void epochTime(Field field, long count) {
+    if (times.epochUnit() != null) {
+      out.putLong(times.micros(field, count));
+    } else if (count >= LEAST_MICROS && count < MOST_MICROS) {
+      out.putLong(count);
+    } else {
+      out.putLong(epochMicros(field, Long.toString(count)));
     }
   }
 
@@ -309,61 +321,43 @@ public final class RowParser {
   }
 
   private void list(Field list, JsonParser json) throws IOException {
-    int start = out.size();
-    Bytes bitmap = new Bytes(8);
-    int count = 0;
-    while (json.nextToken() != JsonToken.END_ARRAY) {
+    CollectionBuilder builder = new CollectionBuilder(list, out);
+    for (int index = 0; json.nextToken() != JsonToken.END_ARRAY; index++) {
       int mark = unknown == null ? 0 : unknown.mark();
-      item(list.children[0], json, bitmap, count++);
+      item(builder, json);
       if (unknown != null && unknown.mark() > mark) {
-        unknown.wereIn(mark, list, Integer.toString(count - 1));
+        unknown.wereIn(mark, list, Integer.toString(index));
       }
     }
-    insertHeader(start, count, new Bytes(0), bitmap);
+    builder.end();
   }
 
   private void map(Field map, JsonParser json) throws IOException {
-    int start = out.size();
-    Bytes keys = new Bytes(64, Limits.WRITE_BYTES);
-    Bytes bitmap = new Bytes(8);
-    int count = 0;
+    CollectionBuilder builder = new CollectionBuilder(map, out);
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
       int keyAt = out.size();
       key(map.children[0], name);
-      keys.put(out.array(), keyAt, out.size() - keyAt);
-      out.truncate(keyAt);
+      builder.takeKey(keyAt);
       json.nextToken();
       int mark = unknown == null ? 0 : unknown.mark();
-      item(map.children[1], json, bitmap, count++);
+      item(builder, json);
       if (unknown != null) {
         unknown.wereIn(mark, map, typed ? TypedValues.Value.of(name).text() : name);
       }
     }
-    MapKeys.requireDistinct(map, RowBytes.littleEndian(ByteBuffer.wrap(keys.array())), 0, count);
-    insertHeader(start, count, keys, bitmap);
+    builder.end();
   }
 
-  private void item(Field item, JsonParser json, Bytes bitmap, int index) throws IOException {
-    if (item.required) {
-      value(item, json);
-      return;
-    }
-    bitmap.putZeros(RowBytes.bitmapBytes(index + 1) - bitmap.size());
-    if (!json.hasToken(JsonToken.VALUE_NULL)) {
-      bitmap.setBit(0, index);
-      value(item, json);
+  private void item(CollectionBuilder builder, JsonParser json) throws IOException {
+    boolean present = builder.item().required || !json.hasToken(JsonToken.VALUE_NULL);
+    builder.next(present);
+    if (present) {
+      value(builder.item(), json);
     }
   }
 
-  private void insertHeader(int at, int count, Bytes keys, Bytes bitmap) {
-    Bytes header = new Bytes(Integer.BYTES + keys.size() + bitmap.size());
-    header.putVarint(count);
-    header.put(keys);
-    header.put(bitmap);
-    out.insert(at, header);
-  }
-
-  private StructBuilder begin(Field struct) {
+  /** Starts a struct, whose fields the caller then appends. */
+  public StructBuilder begin(Field struct) {
     StructBuilder builder =
         builders.computeIfAbsent(
             struct, type -> new StructBuilder(type, out, unknownHandler, typed));
@@ -377,9 +371,12 @@ public final class RowParser {
           case null -> "nothing";
           case START_OBJECT -> "an object";
           case START_ARRAY -> "an array";
-          case VALUE_STRING -> "the string '" + BadValue.shorten(json.getText()) + "'";
           default -> BadValue.shorten(json.getText());
         };
+    return wrongType(field, found);
+  }
+
+  public static BadValue wrongType(Field field, String found) {
     return new BadValue(field, "expected " + expectedBy(field) + ", but found " + found);
   }
 

@@ -12,7 +12,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes structs of one type whose fields arrive by name, in any order. */
-final class StructBuilder {
+public final class StructBuilder {
   private final Field struct;
   private final Bytes out;
   private final RowParser.@Nullable UnknownHandler unknown;
@@ -52,7 +52,7 @@ final class StructBuilder {
   }
 
   /** Starts a field. It is null unless the caller adds its value and then calls {@link #filled}. */
-  Field field(String name) {
+  public Field field(String name) {
     int index = struct.indexOf(name);
     if (index < 0) {
       throw BadValue.unknownColumn(struct, name);
@@ -105,12 +105,12 @@ final class StructBuilder {
     return struct.children[index];
   }
 
-  void filled() {
+  public void filled() {
     ends[lastNamed] = out.size();
     out.setBit(bitmap, lastNamed);
   }
 
-  void end() {
+  public void end() {
     if (inOrder) {
       return;
     }

@@ -9,6 +9,7 @@ import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
+import dev.firth.rows.format.Values;
 import dev.firth.wire.TypedJson;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -119,7 +120,7 @@ final class TypedValues {
     }
     try {
       switch (value.type) {
-        case "double" -> putDouble(field, Double.parseDouble(value.text), out);
+        case "double" -> Values.putNearest(field, Double.parseDouble(value.text), out);
         case "integer" -> putInteger(field, value.text, out);
         // Unlike the parser of plain JSON, these take years of more than four digits.
         case "date" -> out.putInt(Math.toIntExact(LocalDate.parse(value.text).toEpochDay()));
@@ -137,22 +138,14 @@ final class TypedValues {
   private static boolean fills(String type, Field field) {
     TypeID column = field.typeId;
     return switch (type) {
-      case "integer" ->
-          column == TypeID.INTEGER
-              || column == TypeID.LONG
-              || column == TypeID.DECIMAL
-              || isFloating(field);
-      case "double" -> isFloating(field);
+      case "integer" -> Values.isNumeric(field);
+      case "double" -> Values.isFloating(field);
       case "decimal" -> column == TypeID.DECIMAL;
-      case "number" -> column == TypeID.DECIMAL || isFloating(field);
+      case "number" -> column == TypeID.DECIMAL || Values.isFloating(field);
       case "component" -> column == TypeID.STRING;
       case "binary", "bytes" -> column == TypeID.BINARY || column == TypeID.FIXED;
       default -> field.type.isPrimitiveType() && field.type.toString().equals(type);
     };
-  }
-
-  private static boolean isFloating(Field field) {
-    return field.typeId == TypeID.FLOAT || field.typeId == TypeID.DOUBLE;
   }
 
   /** Java's byte[] is also an array of numbers. */
@@ -174,22 +167,10 @@ final class TypedValues {
     }
   }
 
-  /** It goes to the nearest float, unless that is zero or infinite. */
-  private static void putDouble(Field field, double value, Bytes out) {
-    float nearest = (float) value;
-    if (field.kind != Kind.FLOAT) {
-      out.putLong(Double.doubleToLongBits(value));
-    } else if ((nearest == 0 || Float.isInfinite(nearest)) && nearest != value) {
-      throw BadValue.doesNotFit(field, value);
-    } else {
-      out.putInt(Float.floatToIntBits(nearest));
-    }
-  }
-
   /** An integer must keep every digit, in a float too. */
   private static void putInteger(Field field, String digits, Bytes out) {
     TextValues.write(field, digits, out);
-    if (isFloating(field)) {
+    if (Values.isFloating(field)) {
       BigInteger size = new BigInteger(digits).abs();
       if (size.bitLength() - size.getLowestSetBit() > (field.kind == Kind.FLOAT ? 24 : 53)) {
         throw BadValue.doesNotFit(field, digits);

@@ -6,6 +6,7 @@ import dev.firth.rows.Conversion;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
 import dev.firth.rows.WriteRules;
+import dev.firth.rows.format.LegacyReading;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Basis;
@@ -22,15 +23,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /**
  * Recognises a retry that the table would now turn into other rows than it did at first, or refuse.
  * A field that was rescued may have become a column, for example, or a bad row may now fit. The
  * owner says which schema the first try had, and the retry is converted to that schema again, under
- * each of the rules that the table has had. Its methods are called on the I/O thread that they
- * take.
+ * each of the rules that the table has had, and as 0.4.0 read it. Its methods are called on the I/O
+ * thread that they take.
  */
 public final class FirstTries {
   /** The rows of a question must differ from the first try's, which may be one empty row. */
@@ -103,7 +106,7 @@ public final class FirstTries {
   }
 
   /** The ways in which the table may have read a write while it had the schema. */
-  private static Iterator<Supplier<Target>> readings(Target table, int schemaId) {
+  private static Iterator<Function<Sent, Write>> readings(Target table, int schemaId) {
     StreamLayout layout = table.table().layout();
     List<Integer> specs = new ArrayList<>(table.compiled().otherSpecs());
     specs.addFirst(layout.spec().specId());
@@ -125,18 +128,22 @@ public final class FirstTries {
         }
       }
     }
-    return readings.iterator();
+    return Stream.<Function<Sent, Write>>concat(
+            readings.stream().map(reading -> sent -> sent.convert(reading.get())),
+            readings.stream()
+                .map(reading -> sent -> LegacyReading.of(() -> sent.convert(reading.get()))))
+        .iterator();
   }
 
   /** Has each distinct reading of one write compared with its first try. */
   private final class Search {
-    private final Iterator<Supplier<Target>> readings;
+    private final Iterator<Function<Sent, Write>> readings;
     private final Sent sent;
     private final Receipt refusal;
     private final Executor io;
     private final Set<String> compared = new HashSet<>();
 
-    Search(Iterator<Supplier<Target>> readings, Sent sent, Receipt refusal, Executor io) {
+    Search(Iterator<Function<Sent, Write>> readings, Sent sent, Receipt refusal, Executor io) {
       this.readings = readings;
       this.sent = sent;
       this.refusal = refusal;
@@ -147,9 +154,9 @@ public final class FirstTries {
       if (!readings.hasNext()) {
         return completedFuture(refusal);
       }
-      Supplier<Target> reading = readings.next();
+      Function<Sent, Write> reading = readings.next();
       return intake
-          .convert(sent.bytes(), () -> convert(reading.get()), io)
+          .convert(sent.bytes(), () -> ifUntried(reading.apply(sent)), io)
           .thenCompose(write -> intake.submit(write.share(Place.ALONE), write.badRows(), io))
           .exceptionally(error -> Receipt.refused(refusal.id(), Refusals.of(error)))
           .thenComposeAsync(
@@ -160,8 +167,7 @@ public final class FirstTries {
               io);
     }
 
-    private Write convert(Target reading) {
-      Write write = sent.convert(reading);
+    private Write ifUntried(Write write) {
       byte[] digest = DigestUtils.digest(DigestUtils.getSha256Digest(), write.rows().duplicate());
       if (write.isEmpty() || !compared.add(HexFormat.of().formatHex(digest))) {
         throw new FirthException(ErrorCode.ID_REUSED, "These are not the first try's rows");

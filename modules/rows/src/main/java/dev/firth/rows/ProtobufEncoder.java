@@ -1,0 +1,226 @@
+package dev.firth.rows;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import dev.firth.rows.ProtobufMessage.Text;
+import dev.firth.rows.ProtobufWalk.Entries;
+import dev.firth.rows.ProtobufWalk.Entry;
+import dev.firth.rows.format.BadValue;
+import dev.firth.rows.format.Bytes;
+import dev.firth.rows.format.Field;
+import dev.firth.rows.format.Kind;
+import dev.firth.rows.format.LegacyReading;
+import dev.firth.rows.format.SentRow;
+import dev.firth.rows.format.UnknownFields;
+import dev.firth.rows.format.Values;
+import dev.firth.rows.text.CollectionBuilder;
+import dev.firth.rows.text.RowParser;
+import dev.firth.rows.text.StructBuilder;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Type.TypeID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes parsed protobuf messages as rows. Numbers and bytes keep their values, and text that
+ * stands for another type is read as a JSON string is. For one thread.
+ */
+final class ProtobufEncoder {
+  private final Field row;
+  private final Bytes out;
+  private final RowParser parser;
+  private final @Nullable UnknownFields unknown;
+  private final ProtobufWalk walk = new ProtobufWalk();
+  private final Map<FieldDescriptor, Type> newTypes = new HashMap<>();
+  private final boolean legacy = LegacyReading.isActive();
+
+  ProtobufEncoder(RowSchema schema, Bytes out, @Nullable UnknownFields unknown) {
+    this.row = schema.row();
+    this.out = out;
+    this.unknown = unknown;
+    parser = new RowParser(row, out, schema.times());
+  }
+
+  /** Throws {@link BadValue} if the message does not fit. */
+  void encode(ProtobufMessage message) {
+    struct(row, message);
+  }
+
+  void salvage(ProtobufMessage message, SentRow.Cells cells) {
+    walk.forEachField(
+        message,
+        (name, value) -> {
+          int column = row.indexOf(name);
+          if (column >= 0) {
+            cells.offer(column, () -> value(row.children[column], value));
+          }
+        });
+  }
+
+  private void struct(Field struct, ProtobufMessage message) {
+    StructBuilder builder = parser.begin(struct);
+    walk.forEachField(message, (name, value) -> member(builder, struct, message.type, name, value));
+    builder.end();
+  }
+
+  /** {@code type} is that of the message that has the field, or null for a map's entry. */
+  private void member(
+      StructBuilder builder, Field struct, @Nullable Descriptor type, String name, Object value) {
+    if (struct.indexOf(name) >= 0) {
+      value(builder.field(name), value);
+      builder.filled();
+    } else if (unknown != null) {
+      unknown.found(struct, name, new Unknown(struct.pathOf(name), type, name, value));
+    } else if (type != null && type.findFieldByName(name) == null && !legacy) {
+      throw undescribed(struct.pathOf(name));
+    } else {
+      throw BadValue.unknownColumn(struct, name);
+    }
+  }
+
+  private void value(Field column, Object value) {
+    switch (value) {
+      case ProtobufMessage message when column.kind == Kind.STRUCT -> struct(column, message);
+      case ProtobufMessage message when column.kind == Kind.MAP -> {
+        Map<String, Entry> fields = new LinkedHashMap<>();
+        walk.forEachField(
+            message,
+            (name, item) -> {
+              if (message.type.findFieldByName(name) == null && !legacy) {
+                throw undescribed(column.pathOf(name));
+              }
+              fields.put(name, new Entry(new Text(ByteString.copyFromUtf8(name)), item));
+            });
+        map(column, fields);
+      }
+      case Entries entries when column.kind == Kind.MAP -> map(column, entries.byKey(column.path));
+      case Entries entries when column.kind == Kind.STRUCT -> {
+        StructBuilder builder = parser.begin(column);
+        entries
+            .byKey(column.path)
+            .forEach((name, entry) -> member(builder, column, null, name, entry.value()));
+        builder.end();
+      }
+      case ProtobufMessage _, Entries _ -> throw RowParser.wrongType(column, "an object");
+      case List<?> items when column.kind == Kind.LIST -> list(column, items);
+      case List<?> _ -> throw RowParser.wrongType(column, "an array");
+      case Boolean truth when column.kind == Kind.BOOLEAN -> out.putByte(truth ? 1 : 0);
+      case Boolean truth -> throw RowParser.wrongType(column, truth.toString());
+      case Number number -> number(column, number);
+      case Text text when takesBytes(column) && column.typeId != TypeID.UUID ->
+          bytes(column, text.bytes());
+      case ByteString bytes when takesBytes(column) -> bytes(column, bytes);
+      case ByteString _ when !legacy -> throw RowParser.wrongType(column, "bytes");
+      default -> parser.string(column, ProtobufWalk.spell(column.path, value));
+    }
+  }
+
+  private void number(Field column, Number number) {
+    if (number instanceof Long count && column.typeId == TypeID.TIMESTAMP) {
+      parser.epochTime(column, count);
+    } else if (legacy || !Values.isNumeric(column)) {
+      parser.json(column, number.toString());
+    } else if (number instanceof Long whole) {
+      Values.putNumber(column, whole, out);
+    } else if (number instanceof BigDecimal whole) {
+      Values.putNumber(column, whole, out);
+    } else if (column.kind == Kind.FLOAT) {
+      Values.putNearest(column, number.doubleValue(), out);
+    } else {
+      Values.putFloating(column, number.doubleValue(), out);
+    }
+  }
+
+  private boolean takesBytes(Field column) {
+    return !legacy && Values.holdsBytes(column);
+  }
+
+  private void bytes(Field column, ByteString bytes) {
+    Values.putLength(column, bytes.size(), out);
+    int at = out.extend(bytes.size());
+    bytes.copyTo(out.array(), at);
+  }
+
+  private void list(Field list, List<?> items) {
+    CollectionBuilder builder = new CollectionBuilder(list, out);
+    for (int i = 0; i < items.size(); i++) {
+      Object value = ProtobufMessage.unwrapped(items.get(i));
+      builder.next(value != null);
+      if (value != null) {
+        item(list, builder.item(), i, value);
+      } else if (builder.item().required) {
+        throw undescribed(builder.item().path);
+      }
+    }
+    builder.end();
+  }
+
+  private void map(Field map, Map<String, Entry> entries) {
+    Field key = map.children[0];
+    CollectionBuilder builder = new CollectionBuilder(map, out);
+    entries.forEach(
+        (text, entry) -> {
+          int keyAt = out.size();
+          // As text, a key would be decoded from base64 for bytes, and rounded for a float.
+          if ((takesBytes(key) && key.kind != Kind.STRING)
+              || (entry.key() instanceof Number && Values.isFloating(key))) {
+            value(key, entry.key());
+          } else {
+            parser.text(key, text);
+          }
+          builder.takeKey(keyAt);
+          builder.next(true);
+          item(map, builder.item(), text, entry.value());
+        });
+    builder.end();
+  }
+
+  private void item(Field collection, Field item, Object indexOrKey, Object value) {
+    int mark = unknown == null ? 0 : unknown.mark();
+    value(item, value);
+    if (unknown != null && unknown.mark() > mark) {
+      unknown.wereIn(mark, collection, indexOrKey.toString());
+    }
+  }
+
+  private BadValue undescribed(String path) {
+    String problem = "the table's descriptor has no such field";
+    return new BadValue(
+            path, legacy ? problem : problem + ", or gives it a type without this value")
+        .advising("Set " + WriteRules.PROTOBUF_DESCRIPTOR + " to the sender's");
+  }
+
+  private final class Unknown implements UnknownFields.Value {
+    private final String path;
+    private final @Nullable Descriptor message;
+    private final String name;
+    private final Object value;
+
+    Unknown(String path, @Nullable Descriptor message, String name, Object value) {
+      this.path = path;
+      this.message = message;
+      this.name = name;
+      this.value = value;
+    }
+
+    @Override
+    public void writeJson(Bytes json) {
+      walk.print(path, value, json);
+    }
+
+    @Override
+    public void describe(BiConsumer<List<String>, Type> parts) {
+      if (message == null || !(message.findFieldByName(name) instanceof FieldDescriptor field)) {
+        throw undescribed(path);
+      }
+      parts.accept(
+          List.of(), newTypes.computeIfAbsent(field, _ -> ProtobufTypes.ofField(field, path)));
+    }
+  }
+}
