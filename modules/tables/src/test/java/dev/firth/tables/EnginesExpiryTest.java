@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.tables.rules.ExpiryGuard;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.Collections;
@@ -20,6 +22,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,6 +158,23 @@ final class EnginesExpiryTest extends HistoryFixture {
 
     assertThat(cluster.store.keys("tables/")).noneMatch(file.location()::endsWith);
     Reachable.checkNothingElseIsLeft(cluster);
+  }
+
+  @Test
+  void itCanRemoveUnusedSchemasBesideTheGuard() {
+    removedFile(false, Map.of());
+    engine().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    assertThat(engine().refs()).containsKey(ExpiryGuard.BRANCH);
+    // As releases up to 0.4.0 wrote the guard.
+    editCheckpoint(metadata -> ((ObjectNode) metadata.at("/snapshots/0")).remove("schema-id"));
+    engine().updateSchema().addColumn("speed", Types.LongType.get()).commit();
+    append();
+
+    engine().expireSnapshots().expireOlderThan(Long.MAX_VALUE).cleanExpiredMetadata(true).commit();
+
+    assertThat(engine().schemas()).hasSize(1);
+    assertThat(files(cluster.read().newScan())).hasSize(2);
+    Reachable.checkNothingIsMissing(cluster);
   }
 
   /** Makes a table of two files, and takes one out. */

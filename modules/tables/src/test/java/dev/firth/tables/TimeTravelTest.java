@@ -13,6 +13,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads by time in history that has been thinned. */
 final class TimeTravelTest extends HistoryFixture {
@@ -128,9 +129,35 @@ final class TimeTravelTest extends HistoryFixture {
 
     assertThatThrownBy(() -> engine().manageSnapshots().rollbackTo(second).commit())
         .hasMessageContaining("tag this one");
-    engine().manageSnapshots().createTag("meant", second).commit();
+    engine().manageSnapshots().createTag("firth_rollback", second).commit();
     engine().manageSnapshots().rollbackTo(second).commit();
     assertThat(engine().currentSnapshot().snapshotId()).isEqualTo(second);
+  }
+
+  @Test
+  void anOrdinaryTagBeforeAGapLetsNoRollbackByTimeThrough() {
+    List<Snapshot> versions = appendWithoutStreams(Map.of(FEW_RECENT[0], FEW_RECENT[1]), 20);
+    engine().manageSnapshots().createTag("audit", versions.get(1).snapshotId()).commit();
+    long thenMs = versions.get(2).timestampMillis() + 1;
+
+    assertThatThrownBy(() -> engine().manageSnapshots().rollbackToTime(thenMs).commit())
+        .hasMessageContaining("thinned out");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The engine picks the snapshot, and never sends the time",
+      withExceptions = AssertionError.class)
+  void aStreamFromATimeGetsNoEarlierRow() {
+    Map<Long, Long> versions = thinnedVersionsByTime();
+    Table read = cluster.read();
+
+    versions.forEach(
+        (thenMs, version) -> {
+          long first = SnapshotUtil.oldestAncestorAfter(read, thenMs).snapshotId();
+          assertThat(planned(read.newIncrementalAppendScan().fromSnapshotInclusive(first)))
+              .isSubsetOf(appendedAfter(version));
+        });
   }
 
   private List<Snapshot> appendWithoutStreams(Map<String, String> properties, int count) {

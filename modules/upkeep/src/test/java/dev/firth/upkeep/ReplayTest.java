@@ -242,6 +242,8 @@ class ReplayTest {
     write(3, () -> 1, 0);
     assertThat(follower.numbers(0, 0, PAGE)).containsExactly(0, 1, 2);
 
+    long oldest = engine.refresh().snapshots().getFirst().snapshotId();
+    engine.change(next -> next.removeSnapshots(List.of(oldest)));
     node.loop.advance(HOUR_MS / 2);
     assertThat(engine.table().snapshots())
         .anyMatch(s -> "root".equals(s.summary().get("firth.synthetic")));

@@ -4,8 +4,10 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.tables.Definition;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Heads;
 import dev.firth.tables.history.Leases;
 import dev.firth.tables.rules.Expiry;
 import dev.firth.wire.ErrorCode;
@@ -14,6 +16,7 @@ import dev.firth.wire.TableName;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
 
 /**
  * Keeps consumers' leases up to date, for anyone with the scope {@code read}.
@@ -29,8 +32,14 @@ final class ConsumerCalls {
 
   private static final int CACHED_LEASES = 4_096;
 
+  /** A lease is renewed this many times within the age limit of versions. */
+  private static final int RENEWALS = 5;
+
+  /** Or this often, so that one which was lost or deleted is soon written again. */
+  private static final long RENEWAL_MS = 600_000;
+
   /** The last version that this node has put in a lease, or is putting there. */
-  private record Recorded(long snapshotId, CompletableFuture<Void> stored) {}
+  private record Recorded(long snapshotId, long polledMs, CompletableFuture<Void> stored) {}
 
   private final Context context;
   private final LinkedHashMap<String, Recorded> recorded = new LinkedHashMap<>();
@@ -51,18 +60,12 @@ final class ConsumerCalls {
     }
     Leases leases = new Leases(context, table.uuid());
     if (request.headers().get(HEADER) instanceof String consumer) {
-      String key = leases.keyOfName(consumer);
-      return context
-          .heads()
-          .definition(name, table, context.heads().forReaders())
-          .thenCompose(
-              definition ->
-                  record(name, table, leases, key, Expiry.perConsumer(definition.properties())));
+      return record(name, table, leases, leases.keyOfName(consumer), Expiry::perConsumer);
     }
     if (Statements.isFromJavaLibrary(request) && table.progress().buckets() > 0) {
       String key = leases.keyOfToken(request.headers().getOrDefault("authorization", ""));
       Futures.logFailure(
-          record(name, table, leases, key, UNNAMED_VERSIONS), "Leasing a version of " + name);
+          record(name, table, leases, key, _ -> UNNAMED_VERSIONS), "Leasing a version of " + name);
     }
     return Futures.done();
   }
@@ -99,24 +102,46 @@ final class ConsumerCalls {
   }
 
   private CompletableFuture<Void> record(
-      TableName name, Head.Table table, Leases leases, String key, int limit) {
-    return context
-        .heads()
-        .outline(name, table, context.heads().forReaders())
-        .thenCompose(
-            outline ->
-                table.history().tail().reversed().stream()
-                    .findFirst()
-                    .or(outline::current)
-                    .map(current -> record(leases, key, current.id(), limit))
-                    .orElseGet(Futures::done));
+      TableName name,
+      Head.Table table,
+      Leases leases,
+      String key,
+      ToIntFunction<Map<String, String>> limit) {
+    Heads heads = context.heads();
+    return Futures.both(
+        heads.definition(name, table, heads.forReaders()).thenApply(Definition::properties),
+        heads.outline(name, table, heads.forReaders()),
+        (properties, outline) ->
+            table.history().tail().reversed().stream()
+                .findFirst()
+                .or(outline::current)
+                .map(
+                    current ->
+                        record(
+                            leases,
+                            key,
+                            current.id(),
+                            limit.applyAsInt(properties),
+                            renewalPeriodStartMs(properties)))
+                .orElseGet(Futures::done));
   }
 
-  /** Polls that find no new version cost no request. */
-  private CompletableFuture<Void> record(Leases leases, String key, long id, int limit) {
+  private long renewalPeriodStartMs(Map<String, String> properties) {
+    long periodMs = Math.clamp(Expiry.maxAgeMs(properties) / RENEWALS, 1, RENEWAL_MS);
+    return context.loop().wallMs() / periodMs * periodMs;
+  }
+
+  /** Polls that find no new version cost no request, until the lease is due for renewal. */
+  private CompletableFuture<Void> record(
+      Leases leases, String key, long id, int limit, long polledMs) {
     Recorded last = recorded.get(key);
-    if (last == null || last.snapshotId() != id || last.stored().isCompletedExceptionally()) {
-      last = new Recorded(id, leases.update(key, lease -> lease.withSeen(id, limit)));
+    if (last == null
+        || last.snapshotId() != id
+        || last.polledMs() != polledMs
+        || last.stored().isCompletedExceptionally()) {
+      last =
+          new Recorded(
+              id, polledMs, leases.update(key, lease -> lease.withSeen(id, limit, polledMs)));
     }
     recorded.putLast(key, last);
     if (recorded.size() > CACHED_LEASES) {

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -119,6 +120,10 @@ public record Metadata(
     return UUID.fromString(rest.required("table-uuid").asText());
   }
 
+  public int schemaId() {
+    return rest.required("current-schema-id").asInt();
+  }
+
   public Optional<Snap> current() {
     JsonNode id = refs.path(SnapshotRef.MAIN_BRANCH).path(SNAPSHOT_ID);
     return id.isMissingNode()
@@ -177,6 +182,17 @@ public record Metadata(
       }
     }
     return lineage;
+  }
+
+  /** Tells when a snapshot was last the current one or, if it never was, when it was made. */
+  public ToLongFunction<Snap> lastCurrentMs() {
+    Map<Long, Long> until = new HashMap<>();
+    for (int i = 0; i < log.size(); i++) {
+      until.put(
+          log.get(i).snapshotId(),
+          i + 1 < log.size() ? log.get(i + 1).timestampMs() : Long.MAX_VALUE);
+    }
+    return snap -> until.getOrDefault(snap.id(), snap.timestampMs());
   }
 
   /** For each snapshot that has children here, the most that one of them keeps of it. */

@@ -98,6 +98,11 @@ public record Snap(
     return of(tree().put("timestamp-ms", ms));
   }
 
+  /** For the same snapshots as {@link #withTimestamp}. */
+  public Snap withSchema(int schemaId) {
+    return of(tree().put("schema-id", schemaId));
+  }
+
   /**
    * With a copy of its manifest list, which it needs before its parent or its time changes. While
    * Iceberg's Java library expires snapshots, it takes a changed one for expired and deletes the

@@ -6,8 +6,11 @@ import dev.firth.tables.head.Snap;
 import dev.firth.tables.rules.Expiry;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,25 +20,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seen the latest versions that its polls were answered with, oldest first
  * @param position the snapshot that it has reported reading up to, if it reports any
+ * @param polledMs about when it last polled, which renews the lease on a table that does not change
  */
-public record Lease(List<Long> seen, @Nullable Long position) {
-  static final Lease EMPTY = new Lease(List.of(), null);
+public record Lease(List<Long> seen, @Nullable Long position, long polledMs) {
+  static final Lease EMPTY = new Lease(List.of(), null, 0);
 
   public Lease {
     seen = List.copyOf(seen);
   }
 
   /** With one more version seen, and without the oldest beyond the limit. */
-  public Lease withSeen(long snapshotId, int limit) {
+  public Lease withSeen(long snapshotId, int limit, long atMs) {
+    long latestMs = Math.max(polledMs, atMs);
     if (seen.contains(snapshotId)) {
-      return this;
+      return new Lease(seen, position, latestMs);
     }
     Stream<Long> latest = seen.stream().skip(Math.max(0, seen.size() + 1 - limit));
-    return new Lease(Stream.concat(latest, Stream.of(snapshotId)).toList(), position);
+    return new Lease(Stream.concat(latest, Stream.of(snapshotId)).toList(), position, latestMs);
   }
 
   public Lease withPosition(long snapshotId) {
-    return new Lease(seen, snapshotId);
+    return new Lease(seen, snapshotId, polledMs);
   }
 
   /**
@@ -46,25 +51,24 @@ public record Lease(List<Long> seen, @Nullable Long position) {
   static Expiry.Kept keep(
       Collection<Lease> leases, Metadata metadata, Expiry.Kept kept, int successors) {
     Set<Long> lineage = metadata.lineage();
-    // Starting at a snapshot that is kept anyway, a lease never changes where the root goes.
-    List<Long> eligible =
+    ToLongFunction<Snap> lastCurrentMs = metadata.lastCurrentMs();
+    Set<Long> eligible =
         metadata.snapshots().stream()
             .filter(snap -> lineage.contains(snap.id()) && snap.expiredMs().isEmpty())
-            .filter(snap -> snap.timestampMs() >= kept.horizonMs())
+            .filter(snap -> lastCurrentMs.applyAsLong(snap) >= kept.horizonMs())
             .map(Snap::id)
-            .dropWhile(id -> !kept.all().contains(id))
-            .toList();
+            .collect(Collectors.toCollection(LinkedHashSet::new));
     Ancestry ancestry = new Ancestry(metadata);
     Set<Long> leased = new HashSet<>();
     for (Lease lease : leases) {
-      for (long id : lease.seen) {
+      for (long id : lease.seen.stream().filter(eligible::contains).toList()) {
         // Flink remembers the version that it saw, and Spark the last append up to that one.
         leased.add(id);
         Snap snap = ancestry.get(id);
         while (snap != null && !snap.appends()) {
           snap = ancestry.get(snap.parent());
         }
-        if (snap != null) {
+        if (snap != null && snap.expiredMs().isEmpty()) {
           leased.add(snap.id());
         }
       }
@@ -73,7 +77,7 @@ public record Lease(List<Long> seen, @Nullable Long position) {
           .limit(1L + successors)
           .forEach(leased::add);
     }
-    leased.retainAll(Set.copyOf(eligible));
+
     return kept.withLasting(leased);
   }
 }

@@ -8,13 +8,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableProperties;
 
 /**
  * Which snapshots a table retains: an unbroken recent run for incremental readers, ever thinner
  * history for time travel, and whatever a branch or tag asks for. What lies between those is a
- * {@link Gap}.
+ * {@link Gap}. A version's age counts from when it stopped being the current one.
  */
 public final class Expiry {
   public static final String RECENT_PROPERTY = "firth.recent-snapshots";
@@ -130,10 +131,11 @@ public final class Expiry {
     Set<Long> main = new HashSet<>(lineage);
     Set<Long> lasting = metadata.referenced();
     Set<Long> slots = new HashSet<>();
+    ToLongFunction<Snap> lastCurrentMs = metadata.lastCurrentMs();
     for (Metadata.Became entry : metadata.log()) {
       main.add(entry.snapshotId());
-      if (entry.timestampMs() >= oldestMs
-          && ancestry.get(entry.snapshotId()) instanceof Snap snap
+      if (ancestry.get(entry.snapshotId()) instanceof Snap snap
+          && lastCurrentMs.applyAsLong(snap) >= oldestMs
           && snap.expiredMs().isEmpty()
           && !cutOff.contains(entry.snapshotId())
           && slots.add(slot(entry.timestampMs(), nowMs))) {
@@ -159,7 +161,7 @@ public final class Expiry {
       boolean onMain = main.contains(snap.id());
       if (snap.synthetic()
           || cutOff.contains(snap.id())
-          || snap.timestampMs() < (onMain ? oldestMs : oldestAsideMs)) {
+          || lastCurrentMs.applyAsLong(snap) < (onMain ? oldestMs : oldestAsideMs)) {
         continue;
       }
       if (!onMain || newer++ < recent) {
@@ -250,7 +252,8 @@ public final class Expiry {
     return Settings.number(properties, TableProperties.MIN_SNAPSHOTS_TO_KEEP, 1, MAX_KEPT);
   }
 
-  private static long maxAgeMs(Map<String, String> properties) {
+  /** The age limit of versions. */
+  public static long maxAgeMs(Map<String, String> properties) {
     return Settings.number(
         properties,
         TableProperties.MAX_SNAPSHOT_AGE_MS,

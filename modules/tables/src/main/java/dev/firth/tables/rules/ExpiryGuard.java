@@ -73,7 +73,7 @@ public final class ExpiryGuard {
         .put("type", "branch")
         .put("max-ref-age-ms", Long.MAX_VALUE);
     List<Snap> snapshots = new ArrayList<>(metadata.snapshots());
-    snapshots.addFirst(Snap.of(snapshot));
+    snapshots.addFirst(Snap.of(snapshot).withSchema(metadata.schemaId()));
     return new Metadata(
         metadata.rest(),
         metadata.sequence(),
@@ -86,7 +86,8 @@ public final class ExpiryGuard {
 
   /**
    * Dates the guard just before the oldest version. Some engines travel in time by all snapshots'
-   * timestamps, and would otherwise find an empty table where they should find none.
+   * timestamps, and would otherwise find an empty table where they should find none. It also gets
+   * the current schema, as an expiry that removes unused schemas fails on a snapshot without one.
    */
   public static Metadata redate(Metadata metadata, LongFunction<String> newEmptyList) {
     List<Snap> snapshots = new ArrayList<>(metadata.snapshots());
@@ -95,8 +96,13 @@ public final class ExpiryGuard {
     }
     Snap guard = snapshots.getFirst();
     long dueMs = snapshots.get(1).timestampMs() - 1;
-    if (guard.timestampMs() != dueMs) {
-      snapshots.set(0, guard.withList(newEmptyList.apply(guard.id())).withTimestamp(dueMs));
+    if (guard.timestampMs() != dueMs || !guard.withSchema(metadata.schemaId()).equals(guard)) {
+      snapshots.set(
+          0,
+          guard
+              .withList(newEmptyList.apply(guard.id()))
+              .withTimestamp(dueMs)
+              .withSchema(metadata.schemaId()));
     }
     return metadata.withSnapshots(snapshots);
   }

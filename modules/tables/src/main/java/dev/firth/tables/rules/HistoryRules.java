@@ -17,6 +17,9 @@ import org.apache.iceberg.MetadataUpdate;
 
 /** What an engine's commit may not do to a table's snapshots, branches and tags. */
 final class HistoryRules {
+  /** The tag by which a user says that a rollback means this very snapshot. */
+  private static final String ROLLBACK_TAG = "firth_rollback";
+
   private HistoryRules() {}
 
   static void check(Metadata before, List<MetadataUpdate> updates, Metadata after) {
@@ -134,7 +137,8 @@ final class HistoryRules {
    */
   private static void refuseRollbackIntoGap(Metadata before, Metadata after) {
     Snap target = after.current().orElse(null);
-    if (target == null || before.referenced().contains(target.id())) {
+    if (target == null
+        || before.refs().path(ROLLBACK_TAG).path("snapshot-id").asLong() == target.id()) {
       return;
     }
     Set<Long> lineage = before.lineage();
@@ -146,8 +150,8 @@ final class HistoryRules {
           && next.sequence() > target.sequence() + 1) {
         throw new FirthException(
             ErrorCode.INVALID,
-            "The versions after snapshot %d have been thinned out, so a rollback by time may mean a later one. Choose another snapshot, or tag this one to roll back to it"
-                .formatted(target.id()));
+            "The versions after snapshot %d have been thinned out, so a rollback by time may mean a later one. Choose another snapshot, or tag this one as %s to roll back to it"
+                .formatted(target.id(), ROLLBACK_TAG));
       }
     }
   }
