@@ -204,6 +204,15 @@ abstract class StoreContract {
     }
   }
 
+  @Test
+  void onceProbedItLetsNoSwapCreateAnObject() throws Exception {
+    passesTheProbe();
+    String etag = win("lost", win("lost", null, "first"), "second");
+    store().delete(List.of("lost")).join();
+    assertThat(store().putIf("lost", etag, body("third")).join()).isEqualTo(new PutResult.Lost());
+    assertThat(store().get("lost").join()).isEmpty();
+  }
+
   private String win(String key, String etag, String text) {
     return ((PutResult.Won) store().putIf(key, etag, body(text)).join()).etag();
   }

@@ -63,6 +63,14 @@ public interface Store {
     return false;
   }
 
+  /**
+   * Makes each put with an ETag first see that its object exists, for stores that let {@code
+   * If-Match} win on a missing key, as MinIO does. Answers false if this client cannot.
+   */
+  default boolean lookBeforeSwaps() {
+    return false;
+  }
+
   /** The URI that keys are relative to, such as {@code s3://bucket/prefix/}. */
   String root();
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,33 +24,37 @@ public final class StoreProbe {
   private static final int RACERS = 6;
 
   private final Storage storage;
-  private final String folder;
   private final String key;
+  private final String absentKey;
+  private final List<Store> clients;
   private boolean everySwapLost;
 
-  private StoreProbe(Loop loop, Store store) {
-    storage = new Storage(loop, store);
-    folder = "probes/" + loop.nonce() + "/";
+  private StoreProbe(Loop loop, List<Store> clients) {
+    this.clients = clients;
+    storage = new Storage(loop, clients.getFirst());
+    String folder = "probes/" + loop.nonce() + "/";
     key = folder + "object";
+    absentKey = folder + "absent";
   }
 
   /**
    * Fails, naming what the store got wrong, if it is not safe to run on. If no swap wins, the whole
-   * test is repeated with {@link Store#unquoteEtags}. Call it on the loop.
+   * test is repeated with {@link Store#unquoteEtags}. If a swap creates a missing object, the
+   * clients {@link Store#lookBeforeSwaps} from then on. Call it on the loop.
    *
    * @param others further clients of the same store, which are set up in the same way
    */
   public static CompletableFuture<Void> check(Loop loop, Store store, Store... others) {
-    StoreProbe first = new StoreProbe(loop, store);
+    List<Store> clients = Stream.concat(Stream.of(store), Stream.of(others)).toList();
+    StoreProbe first = new StoreProbe(loop, clients);
     return first
         .run()
         .exceptionallyCompose(
             error -> {
-              if (!first.everySwapLost || !store.unquoteEtags()) {
+              if (!first.everySwapLost || !clients.stream().allMatch(Store::unquoteEtags)) {
                 return CompletableFuture.failedFuture(error);
               }
-              List.of(others).forEach(Store::unquoteEtags);
-              return new StoreProbe(loop, store).run();
+              return new StoreProbe(loop, clients).run();
             });
   }
 
@@ -65,15 +70,17 @@ public final class StoreProbe {
                                 mustLose(null, "If-None-Match: * replaced an object"),
                                 mustLose(created.etag(), "If-Match accepted a stale ETag"),
                                 mustBeListed(),
+                                trySwapOfNothing(created.etag()),
                                 read("swap", winners))))
         .whenComplete(
-            (_, _) -> Futures.logFailure(storage.delete(List.of(key)), "Deleting the probe"));
+            (_, _) ->
+                Futures.logFailure(storage.delete(List.of(key, absentKey)), "Deleting the probe"));
   }
 
   private CompletableFuture<List<String>> race(String kind, @Nullable String etag) {
     return Futures.map(
             IntStream.range(0, RACERS).mapToObj(racer -> kind + " " + racer).toList(),
-            text -> wins(etag, text).thenApply(won -> Optional.of(text).filter(_ -> won)))
+            text -> wins(key, etag, text).thenApply(won -> Optional.of(text).filter(_ -> won)))
         .thenApply(
             outcomes -> {
               List<String> winners = outcomes.stream().flatMap(Optional::stream).toList();
@@ -100,18 +107,27 @@ public final class StoreProbe {
   }
 
   private CompletableFuture<Void> mustLose(@Nullable String etag, String problem) {
-    return wins(etag, "late").thenAccept(won -> require(!won, problem));
+    return wins(key, etag, "late").thenAccept(won -> require(!won, problem));
+  }
+
+  private CompletableFuture<Void> trySwapOfNothing(String etag) {
+    return wins(absentKey, etag, "unasked")
+        .thenAccept(
+            won ->
+                require(
+                    !won || clients.stream().allMatch(Store::lookBeforeSwaps),
+                    "If-Match created an object that was missing"));
   }
 
   private CompletableFuture<Void> mustBeListed() {
     return storage
-        .list(folder)
+        .list(key)
         .thenAccept(listed -> require(listed.size() == 1, "a list missed a new object"));
   }
 
-  private CompletableFuture<Boolean> wins(@Nullable String etag, String text) {
+  private CompletableFuture<Boolean> wins(String at, @Nullable String etag, String text) {
     return storage
-        .putIf(key, etag, Unpooled.wrappedBuffer(text.getBytes(UTF_8)))
+        .putIf(at, etag, Unpooled.wrappedBuffer(text.getBytes(UTF_8)))
         .run()
         .thenApply(result -> result instanceof PutResult.Won);
   }

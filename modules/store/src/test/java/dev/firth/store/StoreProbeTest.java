@@ -24,6 +24,7 @@ class StoreProbeTest {
     IGNORES_IF_MATCH,
     CHECKS_CREATES_BEFORE_THE_UPLOAD,
     CHECKS_SWAPS_BEFORE_THE_UPLOAD,
+    SWAPS_WHAT_IS_MISSING,
     REFUSES_SWAPS,
     REFUSES_QUOTES,
     REFUSES_QUOTES_AND_IGNORES_THE_REST,
@@ -57,6 +58,7 @@ class StoreProbeTest {
     "CHECKS_CREATES_BEFORE_THE_UPLOAD, If-None-Match",
     "CHECKS_SWAPS_BEFORE_THE_UPLOAD, If-Match",
     "REFUSES_QUOTES_AND_IGNORES_THE_REST, If-Match",
+    "SWAPS_WHAT_IS_MISSING, was missing",
     "REFUSES_SWAPS, winner's bytes",
     "STORES_LOSERS, winner's bytes",
     "LISTS_LATE, list"
@@ -88,6 +90,7 @@ class StoreProbeTest {
                   case IGNORES_IF_MATCH -> holds || etag != null;
                   case CHECKS_CREATES_BEFORE_THE_UPLOAD -> etag == null ? heldAtFirst : holds;
                   case CHECKS_SWAPS_BEFORE_THE_UPLOAD -> etag != null ? heldAtFirst : holds;
+                  case SWAPS_WHAT_IS_MISSING -> holds || etagOf(key) == null;
                   case REFUSES_SWAPS -> holds && etag == null;
                   case REFUSES_QUOTES -> holds && (etag == null || bare);
                   case REFUSES_QUOTES_AND_IGNORES_THE_REST -> etag == null ? holds : bare;

@@ -52,6 +52,7 @@ public final class S3Store implements Store, AutoCloseable {
 
   private final Router copyRouter;
   private volatile boolean bareEtags;
+  private volatile boolean looksBeforeSwaps;
   private @Nullable EventLoopGroup ownGroup;
 
   public S3Store(S3Settings settings) {
@@ -116,8 +117,15 @@ public final class S3Store implements Store, AutoCloseable {
     } else {
       request.header("If-Match", bareEtags ? etag.replace("\"", "") : etag);
     }
-    return upload(key, request, body)
-        .thenApply(reply -> Outcomes.conditionalPut(reply, etag != null))
+    body.retain();
+    return (etag != null && looksBeforeSwaps ? exists(key) : completedFuture(true))
+        .thenCompose(
+            mayWin ->
+                mayWin
+                    ? upload(key, request, body)
+                        .thenApply(reply -> Outcomes.conditionalPut(reply, etag != null))
+                    : completedFuture(new PutResult.Lost()))
+        .whenComplete((_, _) -> body.release())
         .exceptionallyCompose(
             error ->
                 Futures.cause(error) instanceof StoreException e && e.retry()
@@ -178,6 +186,12 @@ public final class S3Store implements Store, AutoCloseable {
   }
 
   @Override
+  public boolean lookBeforeSwaps() {
+    looksBeforeSwaps = true;
+    return true;
+  }
+
+  @Override
   public String root() {
     return root;
   }
@@ -189,6 +203,10 @@ public final class S3Store implements Store, AutoCloseable {
     if (ownGroup != null) {
       ownGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     }
+  }
+
+  private CompletableFuture<Boolean> exists(String key) {
+    return getRange(key, 0, 1).thenApply(Optional::isPresent);
   }
 
   /** A failure that is final goes first. If a key is not understood, all count as failed. */
