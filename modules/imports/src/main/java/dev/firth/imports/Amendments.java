@@ -1,6 +1,7 @@
 package dev.firth.imports;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,9 +9,11 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.SharedReads;
 import dev.firth.store.Blob;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads and changes imports' amendments. They are never remembered, as any node may change one. */
 final class Amendments {
   private static final String AMENDMENTS = "imports/amendments/";
+
+  /** An object here is put after a plan's first amendment, so that the loss of that one shows. */
+  private static final String AMENDED = "imports/amended/";
 
   /** What a caller wants changed. What is null stays as it is. */
   record Change(@Nullable GivenInputs inputs, @Nullable Long maxBadRows) {}
@@ -33,8 +39,7 @@ final class Amendments {
   Amendments(Storage storage, InputPages pages) {
     this.storage = storage;
     this.pages = pages;
-    this.reads =
-        new SharedReads<>(nonce -> storage.find(AMENDMENTS + nonce).thenApply(Amendments::orNone));
+    this.reads = new SharedReads<>(nonce -> find(nonce).thenApply(Amendments::orNone));
   }
 
   static Change parse(Plan plan, byte[] bytes) {
@@ -65,10 +70,10 @@ final class Amendments {
 
   private CompletableFuture<Void> apply(
       Progress progress, Change change, @Nullable PinnedInputs pinned) {
-    String key = AMENDMENTS + progress.plan().nonce();
+    String nonce = progress.plan().nonce();
+    String key = AMENDMENTS + nonce;
     GivenInputs inputs = change.inputs();
-    return storage
-        .find(key)
+    return find(nonce)
         .thenCompose(
             stored -> {
               Amendment before = orNone(stored);
@@ -78,7 +83,7 @@ final class Amendments {
                       pinned == null ? before.inputs() : pinned,
                       requireNonNullElse(change.maxBadRows(), before.maxBadRows()));
               if (after.equals(before)) {
-                return Futures.done();
+                return stored.isEmpty() ? Futures.done() : noteAmended(nonce);
               }
               Optional<Integer> won = after.outdatedPart(progress);
               if (won.isPresent()) {
@@ -91,8 +96,31 @@ final class Amendments {
                   .thenCompose(
                       _ ->
                           storage.swap(key, stored.map(Blob::etag).orElse(null), Json.write(after)))
-                  .thenAccept(swap -> requireStored(after, swap.current()));
+                  .thenAccept(swap -> requireStored(after, swap.current()))
+                  .thenCompose(_ -> noteAmended(nonce));
             });
+  }
+
+  private CompletableFuture<Void> noteAmended(String nonce) {
+    return storage.put(AMENDED + nonce, Json.write(Map.of("format", Versioned.FORMAT)));
+  }
+
+  /** The two reads race, so an amendment is lost only if it is also missing afterwards. */
+  private CompletableFuture<Optional<Blob>> find(String nonce) {
+    String key = AMENDMENTS + nonce;
+    return Futures.both(
+            storage.find(key),
+            storage.get(AMENDED + nonce),
+            (found, amended) ->
+                found.isPresent() || amended.isEmpty()
+                    ? completedFuture(found)
+                    : storage
+                        .find(key)
+                        .thenApply(
+                            again ->
+                                Optional.of(
+                                    again.orElseThrow(() -> DamagedException.missing(key)))))
+        .whenComplete((_, error) -> storage.damage().report(null, error));
   }
 
   private static void requireStored(Amendment wanted, Optional<Blob> stored) {

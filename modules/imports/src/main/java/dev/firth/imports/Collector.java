@@ -10,11 +10,13 @@ import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.store.Store;
 import dev.firth.store.StoreClock;
+import dev.firth.tables.ImportTables.Mark;
 import dev.firth.tables.ImportTables.State;
 import dev.firth.tables.Membership;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -22,16 +24,20 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes what a closed import does not need: everything after an abort, and after a commit
- * whatever its part records do not name. Nothing of an open import is touched, however old it is.
+ * whatever its part records do not name, if its mark proves them to be the committed ones. Nothing
+ * of an open import is touched, however old it is.
  *
  * <p>Outcomes and part records never change, so two collectors, or a very slow one, do no harm. An
  * import is looked at once the grace period has passed, and again a day later for the files of
  * workers that were still running.
  */
 final class Collector {
+  private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
   private static final long LAST_LOOK_MS = 24 * 3_600_000;
   private static final long MIN_PERIOD_MS = 2_000;
   private static final long MAX_PERIOD_MS = 300_000;
@@ -105,7 +111,8 @@ final class Collector {
       return Futures.done();
     }
     return records
-        .plan(pending.id())
+        .findPlanWarily(pending.id(), true)
+        .thenApply(Optional::orElseThrow)
         .thenCompose(lifecycle::find)
         .thenCompose(
             found ->
@@ -135,7 +142,7 @@ final class Collector {
         .thenCompose(
             last ->
                 last
-                    ? collect(closed).thenCompose(_ -> records.clearPending(closed.plan()))
+                    ? collect(closed).thenCompose(_ -> records.clearPending(closed.plan().id()))
                     : collect(closed)
                         .thenRun(() -> lastLookMs.put(pending, loop.nowMs() + LAST_LOOK_MS)));
   }
@@ -149,11 +156,31 @@ final class Collector {
     return records
         .progress(closed.plan())
         .thenCompose(
-            progress ->
-                Futures.each(
-                    progress.parts().entrySet(),
-                    part ->
-                        parts.run(1, () -> collectPart(closed, part.getKey(), part.getValue()))));
+            progress -> {
+              boolean proven = Mark.digestOf(progress.won()).equals(closed.mark().manifests());
+              if (!proven) {
+                LOG.warn(
+                    "Nothing proves that the part records of import {} are those that it committed, so all under {} is kept",
+                    closed.plan().id(),
+                    closed.plan().keptFolder(closed.mark().table()));
+              }
+              return Futures.each(
+                  progress.parts().entrySet(),
+                  part ->
+                      parts.run(
+                          1,
+                          () ->
+                              proven
+                                  ? collectPart(closed, part.getKey(), part.getValue())
+                                  : collectOriginals(closed, part.getKey(), part.getValue())));
+            });
+  }
+
+  /** Where nodes copy the workers' files, no attempt's manifest names the originals. */
+  private CompletableFuture<Void> collectOriginals(Standing closed, int part, PartRecord record) {
+    return record.isCopied()
+        ? deleteUnder(closed.partFolder(part), "", _ -> false)
+        : Futures.done();
   }
 
   /** The first look deletes the list of files too. Without it, all that the winner made is left. */

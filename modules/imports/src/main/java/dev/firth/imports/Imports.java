@@ -6,9 +6,13 @@ import dev.firth.store.Priority;
 import dev.firth.store.Storage;
 import dev.firth.tables.Membership;
 import dev.firth.tables.Tables;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 
 /** A node's part in bulk imports. It holds no state that matters, and is used on the loop. */
 public final class Imports {
+  static final String NEVER_OPENED = " was never opened. Send its plan again";
+
   private final ImportsApi api;
   private final Collector collector;
 
@@ -22,9 +26,23 @@ public final class Imports {
     InputPages pages = new InputPages(loop, storage);
     Lifecycle lifecycle = new Lifecycle(loop, storage, records, pages, tables.imports());
     Reports reports = new Reports(loop, storage, records, tables.imports());
-    api = new ImportsApi(loop, storage, records, pages, lifecycle, reports);
+    api =
+        new ImportsApi(
+            loop,
+            storage,
+            records,
+            pages,
+            lifecycle,
+            reports,
+            new PlanlessImports(storage, records, tables.imports()));
     collector =
         new Collector(loop, storage.at(Priority.CLEANUP), records, lifecycle, owners, graceMs);
+  }
+
+  /** Whether a node's refusal says that an ID has a plan, but that it was never opened. */
+  public static boolean saysNeverOpened(FirthException refusal) {
+    return refusal.code() == ErrorCode.NOT_FOUND
+        && String.valueOf(refusal.getMessage()).contains(NEVER_OPENED);
   }
 
   /** The handler of {@code /api/imports}. */

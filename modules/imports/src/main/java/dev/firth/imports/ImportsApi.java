@@ -45,6 +45,7 @@ final class ImportsApi implements ApiHandler {
   private final InputPages pages;
   private final Lifecycle lifecycle;
   private final Reports reports;
+  private final PlanlessImports planless;
   private final Notes notes;
   private final Amendments amendments;
   private final BadRowLists badRows;
@@ -61,7 +62,9 @@ final class ImportsApi implements ApiHandler {
       Records records,
       InputPages pages,
       Lifecycle lifecycle,
-      Reports reports) {
+      Reports reports,
+      PlanlessImports planless) {
+    this.planless = planless;
     this.loop = loop;
     this.storage = storage;
     this.records = records;
@@ -103,7 +106,7 @@ final class ImportsApi implements ApiHandler {
       case "PUT /*/parts/*/bad-rows" ->
           onPlan(request, p -> putBadRows(p, p.part(path.get(2)), request));
       case "GET /*/parts/*/bad-rows" -> onPlan(request, p -> badRows(p, p.part(path.get(2))));
-      case "POST /*/abort" -> onPlan(request, this::abort);
+      case "POST /*/abort" -> abort(request);
       case "POST /*/parts/*/attempts" -> onPlan(request, p -> attempt(p, p.part(path.get(2))));
       case "PUT /*/parts/*/failure" ->
           onPlan(request, p -> failure(p, p.part(path.get(2)), request));
@@ -236,6 +239,16 @@ final class ImportsApi implements ApiHandler {
       throw new FirthException(ErrorCode.INVALID, "A failure needs a 'message'");
     }
     return notes.failed(plan, part, message).thenApply(_ -> Json.MAPPER.createObjectNode());
+  }
+
+  private CompletableFuture<ObjectNode> abort(ApiRequest request) {
+    request.access().requireAnywhere(Scope.IMPORT);
+    String id = id(request);
+    return planless
+        .includes(id)
+        .thenCompose(
+            damaged ->
+                damaged ? planless.abort(id, request.access()) : onPlan(request, this::abort));
   }
 
   private CompletableFuture<ObjectNode> abort(Plan plan) {

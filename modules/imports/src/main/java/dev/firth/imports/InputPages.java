@@ -7,13 +7,16 @@ import dev.firth.runtime.Gate;
 import dev.firth.runtime.HeapBudget;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.MemoryUse;
+import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The objects under {@code imports/inputs/}. See {@link PinnedInputs}. */
 final class InputPages {
@@ -37,10 +40,22 @@ final class InputPages {
     loop.heap().watch(MemoryUse.CALLS, () -> bytesInFlight);
   }
 
-  /** Answers with the page's name. That is its digest, so storing it again changes nothing. */
+  /** Answers with the page's name. That is its digest, so storing it again only mends damage. */
   CompletableFuture<String> put(byte[] page) {
     return loop.serve(() -> PinnedInputs.digestOf(page))
-        .thenCompose(name -> storage.put(INPUTS + name, page).thenApply(_ -> name));
+        .thenCompose(name -> put(INPUTS + name, null, page).thenApply(_ -> name));
+  }
+
+  private CompletableFuture<Void> put(String key, @Nullable String etag, byte[] page) {
+    return storage
+        .swap(key, etag, page)
+        .thenCompose(
+            swap -> {
+              Blob stored = swap.current().orElseThrow(() -> DamagedException.missing(key));
+              return Arrays.equals(stored.bytes(), page)
+                  ? Futures.done()
+                  : put(key, stored.etag(), page);
+            });
   }
 
   /** Stores inputs, unless they came as stored pages. */

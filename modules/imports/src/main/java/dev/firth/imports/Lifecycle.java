@@ -50,7 +50,7 @@ final class Lifecycle {
   private final ImportCommits commits;
 
   Lifecycle(Loop loop, Storage storage, Records records, InputPages pages, ImportTables tables) {
-    this.loaded = new LoadedFiles(loop, storage, records, pages, tables, this::find);
+    this.loaded = new LoadedFiles(loop, storage, records, pages, tables);
     this.commits =
         new ImportCommits(tables, new PartCheck(storage), loaded, new Amendments(storage, pages));
     this.loop = loop;
@@ -278,7 +278,7 @@ final class Lifecycle {
     Mark mark = marks.get(plan.id());
     return mark != null
         ? completedFuture(Optional.of(mark))
-        : records.outcome(plan).thenApply(outcome -> outcome.map(Outcome::mark));
+        : records.outcome(plan.id()).thenApply(outcome -> outcome.map(Outcome::mark));
   }
 
   /**
@@ -311,8 +311,6 @@ final class Lifecycle {
   private static Standing opened(Plan plan, Optional<Standing> found) {
     return found.orElseThrow(
         () ->
-            new FirthException(
-                ErrorCode.NOT_FOUND,
-                "Import " + plan.id() + " was never opened. Send its plan again"));
+            new FirthException(ErrorCode.NOT_FOUND, "Import " + plan.id() + Imports.NEVER_OPENED));
   }
 }

@@ -64,7 +64,14 @@ final class Listing {
     int count = Math.min(ids.size(), Math.max(READS, enough));
     return Futures.map(
             ids.subList(0, count),
-            id -> reads.run(1, () -> records.findPlan(id).thenApply(plan -> plan.map(Plan::brief))))
+            id ->
+                reads.run(
+                    1,
+                    () ->
+                        records
+                            .findPlan(id)
+                            .thenApply(plan -> plan.map(Plan::brief))
+                            .exceptionallyCompose(Listing::noneIfDamaged)))
         .thenCompose(
             plans -> {
               plans.stream()
@@ -83,12 +90,14 @@ final class Listing {
                 found
                     .map(mark -> describe(new Standing(plan, mark, null)))
                     .orElseGet(Listing::none))
-        // Its state cannot be known. Calls on the import name the object, and so does the status.
-        .exceptionallyCompose(
-            error ->
-                Futures.cause(error) instanceof DamagedException
-                    ? none()
-                    : CompletableFuture.failedFuture(error));
+        .exceptionallyCompose(Listing::noneIfDamaged);
+  }
+
+  /** Its state cannot be known. Calls on the import name the object, and so does the status. */
+  private static <T> CompletableFuture<Optional<T>> noneIfDamaged(Throwable error) {
+    return Futures.cause(error) instanceof DamagedException
+        ? none()
+        : CompletableFuture.failedFuture(error);
   }
 
   private CompletableFuture<Optional<ObjectNode>> describe(Standing now) {

@@ -11,29 +11,23 @@ import dev.firth.imports.loaded.SourceFile;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.store.DamagedException;
-import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.ImportTables.RecordSwap;
-import dev.firth.tables.ImportTables.State;
 import dev.firth.tables.ImportTables.Target;
 import dev.firth.tables.rules.ImportRules;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * Keeps a table from loading a file twice. A commit checks its plan's files against the record that
@@ -41,47 +35,74 @@ import java.util.function.Function;
  * first. So of two imports that race, the second is checked again with the files of the first.
  */
 final class LoadedFiles {
-  /** Release 0.3.0 noted here the ID of each import that was about to commit to a table. */
-  private static final String EARLIER_CLAIMS = "imports/loads/";
 
   private static final int FILES_NAMED = 3;
 
-  private record Claim(int format, String id) implements Versioned {}
-
   private final Loop loop;
   private final Storage storage;
-  private final Records records;
+
   private final InputPages pages;
   private final ImportTables tables;
-  private final Function<Plan, CompletableFuture<Optional<Standing>>> standings;
-  private final Map<UUID, CompletableFuture<FileRecord>> migrations = new HashMap<>();
+  private final EarlierLoads earlier;
 
-  LoadedFiles(
-      Loop loop,
-      Storage storage,
-      Records records,
-      InputPages pages,
-      ImportTables tables,
-      Function<Plan, CompletableFuture<Optional<Standing>>> standings) {
+  LoadedFiles(Loop loop, Storage storage, Records records, InputPages pages, ImportTables tables) {
     this.loop = loop;
     this.storage = storage;
-    this.records = records;
+
     this.pages = pages;
     this.tables = tables;
-    this.standings = standings;
+    this.earlier = new EarlierLoads(loop, records, pages);
   }
 
   CompletableFuture<PlannedFiles> of(Plan plan, Amendment amendment) {
     return PlannedFiles.read(loop, pages, amendment.inputsOf(plan));
   }
 
-  /** For each of the files that the table has had, by its index, whether its version differs. */
+  /**
+   * For each of the files that the table has had, by its index, whether its version differs. One
+   * that it {@link EarlierLoads#underAnyPath may have had} counts as changed, so that the user
+   * decides.
+   */
   CompletableFuture<NavigableMap<Integer, Boolean>> find(Target head, List<SourceFile> files) {
-    return head.table() == null || files.isEmpty()
-        ? completedFuture(new TreeMap<>())
-        : loop.serve(() -> HashedFiles.of(files))
-            .thenCompose(
-                hashed -> withRecord(head, (_, stored, record) -> stored.find(record, hashed)));
+    if (head.table() == null || files.isEmpty()) {
+      return completedFuture(new TreeMap<>());
+    }
+    return loop.serve(() -> HashedFiles.of(files))
+        .thenCompose(
+            hashed ->
+                withRecord(
+                    head,
+                    (_, stored, record) ->
+                        stored
+                            .find(record, hashed)
+                            .thenCompose(had -> addDoubtful(had, files, stored, record))));
+  }
+
+  private CompletableFuture<NavigableMap<Integer, Boolean>> addDoubtful(
+      NavigableMap<Integer, Boolean> had,
+      List<SourceFile> files,
+      FileRecords stored,
+      FileRecord record) {
+    List<Integer> indexes = new ArrayList<>();
+    return loop.serve(
+            () -> {
+              List<SourceFile> sought = new ArrayList<>();
+              for (int i = 0; i < files.size(); i++) {
+                if (!had.containsKey(i)
+                    && EarlierLoads.underAnyPath(files.get(i)).orElse(null)
+                        instanceof SourceFile any) {
+                  indexes.add(i);
+                  sought.add(any);
+                }
+              }
+              return HashedFiles.of(sought);
+            })
+        .thenCompose(sought -> stored.find(record, sought))
+        .thenApply(
+            found -> {
+              found.keySet().forEach(at -> had.put(indexes.get(at), true));
+              return had;
+            });
   }
 
   /**
@@ -142,7 +163,7 @@ final class LoadedFiles {
     TableRef table = requireNonNull(head.table()).ref();
     String key = head.imported().loadedFiles();
     FileRecords stored = new FileRecords(loop, storage, table.uuid());
-    return (key == null ? earlier(table.uuid(), stored) : stored.read(key))
+    return (key == null ? earlier.record(head, table.uuid(), stored) : stored.read(key))
         .thenApply(record -> head.imported().rolledBack() ? record.restored() : record)
         .thenCompose(record -> use.apply(head.imported(), stored, record))
         .exceptionallyCompose(
@@ -156,57 +177,13 @@ final class LoadedFiles {
                                 throw new FirthException(
                                     ErrorCode.UNAVAILABLE, head.name() + " has just been dropped");
                               }
-                              return Objects.equals(key, now.imported().loadedFiles())
-                                  ? failedFuture(error)
-                                  : withRecord(now, use);
+                              if (!Objects.equals(key, now.imported().loadedFiles())) {
+                                return withRecord(now, use);
+                              }
+                              storage.damage().report(null, error);
+                              return failedFuture(error);
                             })
                     : failedFuture(error));
-  }
-
-  /** The record of what release 0.3.0 loaded into a table. The first to need it makes it. */
-  private CompletableFuture<FileRecord> earlier(UUID table, FileRecords stored) {
-    CompletableFuture<FileRecord> running = migrations.get(table);
-    if (running != null) {
-      return running;
-    }
-    CompletableFuture<FileRecord> started =
-        Futures.both(
-            stored.findEarlier(),
-            storage.list(EARLIER_CLAIMS + table + "/"),
-            (found, claims) ->
-                found.isPresent() || claims.isEmpty()
-                    ? completedFuture(found.orElse(FileRecord.EMPTY))
-                    : migrate(claims, stored));
-    migrations.put(table, started);
-    return started.whenComplete((_, _) -> migrations.remove(table));
-  }
-
-  private CompletableFuture<FileRecord> migrate(List<Listed> claims, FileRecords stored) {
-    CompletableFuture<FileRecord> record = completedFuture(FileRecord.EMPTY);
-    for (Listed claim :
-        claims.stream().sorted(Comparator.comparingLong(Listed::modifiedMs)).toList()) {
-      record =
-          record.thenCompose(
-              soFar -> committedFiles(claim.key()).thenCompose(files -> stored.add(soFar, files)));
-    }
-    return record.thenCompose(whole -> stored.putEarlier(whole).thenApply(_ -> whole));
-  }
-
-  private CompletableFuture<HashedFiles> committedFiles(String claim) {
-    return storage
-        .get(claim)
-        .thenApply(blob -> blob.orElseThrow(() -> DamagedException.missing(claim)))
-        .thenCompose(blob -> records.plan(Versioned.parse(blob, Claim.class).id()))
-        .thenCompose(standings)
-        .thenCompose(
-            found ->
-                found
-                    .filter(now -> now.is(State.COMMITTED))
-                    .map(
-                        now ->
-                            of(now.plan(), Amendment.NONE)
-                                .thenApply(files -> files.all(now.plan().request())))
-                    .orElseGet(() -> completedFuture(HashedFiles.NONE)));
   }
 
   private static CompletableFuture<Void> refuse(

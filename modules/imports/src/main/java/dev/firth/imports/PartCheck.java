@@ -152,7 +152,7 @@ final class PartCheck {
   }
 
   /** Not every store quotes an ETag in a listing as it does in a header. */
-  private static String bare(String etag) {
+  static String bare(String etag) {
     return etag.replace("\"", "");
   }
 

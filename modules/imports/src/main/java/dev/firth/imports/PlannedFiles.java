@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,11 +42,20 @@ final class PlannedFiles {
 
   static CompletableFuture<PlannedFiles> read(
       Loop loop, InputPages pages, @Nullable PinnedInputs inputs) {
+    return read(loop, pages, inputs, UnaryOperator.identity());
+  }
+
+  /** As the other, where each page's files are remembered as the function gives them. */
+  static CompletableFuture<PlannedFiles> read(
+      Loop loop,
+      InputPages pages,
+      @Nullable PinnedInputs inputs,
+      UnaryOperator<List<SourceFile>> remembered) {
     PlannedFiles files = new PlannedFiles(loop, pages, inputs);
     CompletableFuture<Void> read = Futures.done();
     for (int i = 0; inputs != null && i < inputs.allPages().size(); i++) {
       int page = i;
-      read = read.thenCompose(_ -> files.add(inputs, page));
+      read = read.thenCompose(_ -> files.add(inputs, page, remembered));
     }
     return read.thenApply(_ -> files);
   }
@@ -83,8 +93,9 @@ final class PlannedFiles {
                 .toList());
   }
 
-  private CompletableFuture<Void> add(PinnedInputs from, int page) {
-    return parse(from, page, HashedFiles::of)
+  private CompletableFuture<Void> add(
+      PinnedInputs from, int page, UnaryOperator<List<SourceFile>> remembered) {
+    return parse(from, page, remembered.andThen(HashedFiles::of))
         .thenAccept(
             more -> {
               pageByFirstFile.put(named.size(), page);

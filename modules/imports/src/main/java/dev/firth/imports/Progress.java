@@ -52,6 +52,11 @@ record Progress(Plan plan, SortedMap<Integer, PartRecord> parts, List<Long> wonM
     if (expected != null && expected != rows) {
       throw conflict("its plan expects %d rows, and its parts have %d".formatted(expected, rows));
     }
+    return won();
+  }
+
+  /** The manifests of the parts that have rows. */
+  List<Part> won() {
     return parts.values().stream().map(PartRecord::manifest).filter(Objects::nonNull).toList();
   }
 

@@ -44,7 +44,7 @@ final class Records {
     }
   }
 
-  private record Remembered(Versioned record, long bytes) {}
+  private record Remembered(Versioned record, String etag, long bytes) {}
 
   private final Storage storage;
   private final SequencedMap<String, Remembered> remembered = new LinkedHashMap<>(16, 0.75f, true);
@@ -72,7 +72,7 @@ final class Records {
    * As {@link #findPlan}, but fails if the plan is lost. A new plan under its ID would be told of
    * the old one's commit.
    *
-   * @param marked whether a head that was read before this call has the import's mark
+   * @param marked whether a head or a marker that was read before this call tells of the import
    */
   CompletableFuture<Optional<Plan>> findPlanWarily(String id, boolean marked) {
     return read(OUTCOMES + id, Outcome.class, storage::get)
@@ -119,6 +119,7 @@ final class Records {
         .list(partsOf(plan))
         .thenApply(
             all -> {
+              all.forEach(this::forgetIfReplaced);
               all.forEach(record -> wonMs.add(record.modifiedMs()));
               return all.stream().map(o -> Integer.parseInt(name(o, partsOf(plan)))).toList();
             })
@@ -141,8 +142,15 @@ final class Records {
   }
 
   /** It counts only if a head without the import's mark has been read first. */
-  CompletableFuture<Optional<Outcome>> outcome(Plan plan) {
-    return read(OUTCOMES + plan.id(), Outcome.class, storage::find);
+  CompletableFuture<Optional<Outcome>> outcome(String id) {
+    return read(OUTCOMES + id, Outcome.class, storage::find);
+  }
+
+  /** The IDs of all imports that have an outcome. */
+  CompletableFuture<List<String>> settledIds() {
+    return storage
+        .list(OUTCOMES)
+        .thenApply(all -> all.stream().map(o -> name(o, OUTCOMES)).toList());
   }
 
   /** The outcome of a settled import as the store lists it, with the time of its put. */
@@ -194,8 +202,21 @@ final class Records {
         .thenApply(all -> all.stream().map(o -> new Pending(name(o, PENDING), o)).toList());
   }
 
-  CompletableFuture<Void> clearPending(Plan plan) {
-    return storage.delete(List.of(PENDING + plan.id()));
+  CompletableFuture<Boolean> isPending(String id) {
+    return storage.get(PENDING + id).thenApply(Optional::isPresent);
+  }
+
+  CompletableFuture<Void> clearPending(String id) {
+    return storage.delete(List.of(PENDING + id));
+  }
+
+  /** If the store loses a part's record, another attempt may win the part through another node. */
+  private void forgetIfReplaced(Listed listed) {
+    Remembered known = remembered.get(listed.key());
+    if (known != null && !PartCheck.bare(known.etag()).equals(PartCheck.bare(listed.etag()))) {
+      remembered.remove(listed.key());
+      rememberedBytes -= known.bytes();
+    }
   }
 
   private static String partsOf(Plan plan) {
@@ -224,7 +245,8 @@ final class Records {
 
   private <T extends Versioned> T remember(String key, Blob blob, Class<T> type) {
     T record = Versioned.parse(blob, type);
-    if (remembered.putIfAbsent(key, new Remembered(record, blob.objectSize())) == null) {
+    if (remembered.putIfAbsent(key, new Remembered(record, blob.etag(), blob.objectSize()))
+        == null) {
       rememberedBytes += blob.objectSize();
     }
     while (rememberedBytes > REMEMBERED_BYTES) {

@@ -8,7 +8,9 @@ import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.tables.Definition;
 import dev.firth.tables.ImportTables.State;
+import dev.firth.wire.TableName;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
@@ -47,6 +49,18 @@ final class Status {
         .put("progress", 1.0)
         .put("replaced_rows", now.mark().replacedRows())
         .put("version", now.is(State.COMMITTED) ? Long.valueOf(now.mark().version()) : null);
+  }
+
+  /** An import that was aborted after its plan had been damaged. */
+  static ObjectNode withoutPlan(String id, TableName table) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("id", id)
+        .put("table", table.toString())
+        .put("state", "aborted")
+        .put("parts", 0)
+        .putPOJO("missing", List.of())
+        .put("rows", 0);
   }
 
   static ObjectNode full(Standing now, Progress progress) {

@@ -62,7 +62,11 @@ final class Jobs {
   }
 
   void work(String id, int part, String... days) {
-    JsonNode attempt = node.ask("POST " + id + "/parts/" + part + "/attempts");
+    work(node, id, part, days);
+  }
+
+  void work(TestNode through, String id, int part, String... days) {
+    JsonNode attempt = through.ask("POST " + id + "/parts/" + part + "/attempts");
     List<String> files = new ArrayList<>();
     for (String day : days) {
       TextRows rows = new TextRows(RowSchema.unkeyed(SCHEMA, PartitionSpec.unpartitioned()));
@@ -74,7 +78,7 @@ final class Jobs {
               rows.encode(UnpooledByteBufAllocator.DEFAULT).getFirst().bytes())
           .join();
     }
-    node.ask(
+    through.ask(
         "PUT " + id + "/parts/" + part, Map.of("attempt", attempt.path("attempt"), "files", files));
   }
 

@@ -192,6 +192,53 @@ class LoadedFilesTest {
     node.ask("POST given-up/abort");
     jobs.prepare("next", "'inputs': ['/d']", "tue");
     jobs.prepare("again", "'inputs': ['/b']", "tue");
+    TestNode upgraded = upgraded("first", "second", "given-up");
+
+    refused(() -> upgraded.ask("POST again/commit"), "/b");
+    upgraded.ask("POST next/commit");
+
+    assertThat(ask(upgraded, "'/a', '/b', '/c', '/d'").path("loaded")).hasToString("[0,1,3]");
+  }
+
+  @Test
+  void soAreThoseOfARetryWhoseClaimStayedWithAnAbortedImport() {
+    jobs.create("");
+    jobs.prepare("killed", "'inputs': [['/a', '/b']]", "mon");
+    jobs.load("retry", "'inputs': ['/a']", "mon");
+    node.ask("POST killed/abort");
+
+    assertThat(ask(upgraded("killed"), "'/a', '/b'").path("loaded")).hasToString("[0]");
+  }
+
+  @Test
+  void soAreThoseOfReleasesThatMadeNoClaims() {
+    jobs.create("");
+    jobs.load("first", "'inputs': ['/a']", "mon");
+
+    assertThat(ask(upgraded(), "'/a', '/b'").path("loaded")).hasToString("[0]");
+  }
+
+  @Test
+  void aFileThatAnEarlierReleaseMayHaveLoadedThroughALinkIsNotTakenForNew() {
+    String file = "{'uri': '%s', 'size': 9, 'modified_ms': %d}";
+    jobs.create("");
+    jobs.load("first", "'inputs': [" + file.formatted("/latest/a", 1) + "]", "mon");
+
+    JsonNode answer =
+        ask(
+            upgraded("first"),
+            String.join(
+                ", ",
+                file.formatted("/latest/a", 1),
+                file.formatted("/mon/a", 1),
+                file.formatted("/tue/a", 2)));
+
+    assertThat(answer.path("loaded")).hasToString("[0,1]");
+    assertThat(answer.path("changed")).hasToString("[1]");
+  }
+
+  /** A new node on the store as an earlier release would have left it, with these claims. */
+  private TestNode upgraded(String... claims) {
     jobs.loop.advance(5_000);
     node.stop();
     String headKey = "catalog/tables/fleet/history";
@@ -201,22 +248,20 @@ class LoadedFilesTest {
     head.withObjectProperty("table").remove("imported");
     jobs.store.put(headKey, Unpooled.wrappedBuffer(Json.write(head))).join();
     jobs.store.delete(jobs.keys(".*/_loaded/.*")).join();
-    for (String id : List.of("first", "second", "given-up")) {
+    for (String id : claims) {
       byte[] claim = Json.write(Map.of("format", 1, "id", id));
       String key = "imports/loads/" + head.at("/table/uuid").asText() + "/" + id;
       jobs.store.put(key, Unpooled.wrappedBuffer(claim)).join();
     }
 
-    TestNode upgraded = new TestNode(jobs.loop, jobs.store);
-    refused(() -> upgraded.ask("POST again/commit"), "/b");
-    upgraded.ask("POST next/commit");
-
-    JsonNode files = json("{'files': ['/a', '/b', '/c', '/d']}");
-    assertThat(upgraded.ask("POST fleet.history/loaded-files", files).path("loaded"))
-        .hasToString("[0,1,3]");
+    return new TestNode(jobs.loop, jobs.store);
   }
 
   private JsonNode ask(String files) {
-    return node.ask("POST fleet.history/loaded-files", json("{'files': [" + files + "]}"));
+    return ask(node, files);
+  }
+
+  private static JsonNode ask(TestNode asked, String files) {
+    return asked.ask("POST fleet.history/loaded-files", json("{'files': [" + files + "]}"));
   }
 }

@@ -29,6 +29,7 @@ final class TestNode implements Peers, Owners {
   static final long GRACE_MS = 3_600_000;
 
   final UnsteadyStore store;
+  final Storage storage;
   Access access = Access.OPEN;
 
   private final ManualLoop loop;
@@ -38,7 +39,7 @@ final class TestNode implements Peers, Owners {
   TestNode(ManualLoop loop, Store shared) {
     this.loop = loop;
     store = new UnsteadyStore(loop, shared);
-    Storage storage = new Storage(loop, store);
+    storage = new Storage(loop, store);
     tables = new Tables(loop, storage, this, this, Map.of(), 16 << 20, GRACE_MS);
     imports = new Imports(loop, storage, tables, this, GRACE_MS);
     imports.start();

@@ -1,5 +1,7 @@
 package dev.firth.tables;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestLayout;
@@ -173,14 +175,26 @@ public interface ImportTables {
    * @param table the table that it was opened on
    * @param version the sequence number of its version, once it has committed
    * @param replacedRows the rows of the files that this version took away
+   * @param manifests a {@link #digestOf digest} of the parts that it committed; null up to 0.4.0
    */
   record Mark(
       State state,
       UUID table,
       long version,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long replacedRows) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long replacedRows,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String manifests) {
     public Mark(State state, UUID table, long version) {
-      this(state, table, version, 0);
+      this(state, table, version, 0, null);
+    }
+
+    /** It goes by the manifests' own names, which stay the same wherever the store is. */
+    public static String digestOf(List<Part> parts) {
+      List<String> names =
+          parts.stream()
+              .map(part -> part.manifest().uri().replaceFirst(".*/", ""))
+              .sorted()
+              .toList();
+      return UUID.nameUUIDFromBytes(String.join("/", names).getBytes(UTF_8)).toString();
     }
   }
 

@@ -37,7 +37,7 @@ public final class FileRecords {
   private static final int BLOCKS_AT_ONCE = 128;
 
   /** The record of what releases up to 0.3.0 loaded, which counts while the head names none. */
-  private static final String EARLIER = "0-earlier.json";
+  private static final String EARLIER = "0-committed.json";
 
   private record Place(Run run, int block, List<Search.Sought> candidates) {}
 
@@ -82,7 +82,7 @@ public final class FileRecords {
   /** For each of the files that the record has, by its index, whether its version differs. */
   public CompletableFuture<NavigableMap<Integer, Boolean>> find(
       FileRecord record, HashedFiles files) {
-    if (record.runs().isEmpty()) {
+    if (record.runs().isEmpty() || files.isEmpty()) {
       return completedFuture(new TreeMap<>());
     }
     return loop.serve(() -> places(record, files))

@@ -316,7 +316,9 @@ final class Draft {
     }
     long version = target.addImport(commit);
     long replaced = commit.removal() == null ? 0 : commit.removal().rows();
-    imports.put(commit.id(), new Mark(State.COMMITTED, target.uuid(), version, replaced));
+    imports.put(
+        commit.id(),
+        new Mark(State.COMMITTED, target.uuid(), version, replaced, Mark.digestOf(commit.parts())));
   }
 
   private boolean abortImport(String id) {
