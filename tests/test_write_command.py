@@ -80,21 +80,17 @@ def test_the_same_files_in_another_order_add_nothing(
     assert len(cluster.read(table, 20_000)["_bucket"].unique()) == 2
 
 
-def test_a_file_that_an_earlier_release_began_is_finished_under_its_ids(
+def test_a_repeat_adds_nothing_beside_a_program_of_the_same_name(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
     create(cluster, table)
-    # A row takes 13 bytes, and a write ended with the one that filled a MiB.
-    first = [{"robot": f"robot-{n % 7}", "n": n} for n in range(-(-(1 << 20) // 13))]
+    command = "write", table, csv(tmp_path / "a.csv", range(20_000)), "--writer=robot"
+    cluster.firth(*command)
+
     with firth.Client(cluster.url) as client:
-        client.writer(table).write(first, id="night:0")
-
-    done = cluster.firth(
-        "write", table, csv(tmp_path / "a.csv", range(90_000)), "--writer", "night"
-    )
-
-    assert f"Wrote {90_000 - len(first)} row(s)" in done.stdout
-    assert sorted(cluster.read(table, 90_000)["n"].to_pylist()) == list(range(90_000))
+        for n in 1, 0:
+            client.writer(table).write({"robot": "robot-0", "n": -1}, id=f"robot:{n}").result()
+            assert "Wrote 0 row(s)" in cluster.firth(*command).stdout
 
 
 def test_files_that_would_lose_something_are_refused_whole(

@@ -38,7 +38,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -119,16 +118,8 @@ public final class FileWrites {
       trial = tryFewerColumns(quiet, files).orElseThrow(() -> misfit);
     }
     readers.unusedSkips().forEach(notes);
-    Predicate<TextRows> cuts = new WriteCuts();
     if (writer != null) {
-      // Releases up to 0.2.0 cut by encoded size, and what they began must go on under their IDs.
-      earlier = trial.findEarlier(writer);
-      if (earlier.wroteAnything()) {
-        trial.kept = null;
-        cuts = rows -> rows.bytes() >= WriteCuts.WRITE_BYTES;
-      } else {
-        earlier = trial.findEarlier(writer + "/files");
-      }
+      earlier = new EarlierRun(client.api(), layout, writer + "/files", trial.count);
     }
     RowSchema read = trial.columns;
     Consumer<List<BucketRows>> sender =
@@ -136,7 +127,7 @@ public final class FileWrites {
     if (trial.kept instanceof List<List<BucketRows>> all) {
       return finish(() -> all.forEach(sender));
     }
-    RowFeed feed = new RowFeed(read, cuts, rows -> sender.accept(rows.take()));
+    RowFeed feed = new RowFeed(read, new WriteCuts(), rows -> sender.accept(rows.take()));
     return finish(() -> read(quiet, files, feed));
   }
 
@@ -327,7 +318,7 @@ public final class FileWrites {
   }
 
   /** Checks each write as a node would, and counts them. */
-  private final class Trial implements RowFeed.Drain {
+  private static final class Trial implements RowFeed.Drain {
     final RowSchema columns;
     private int count;
     private long bytes;
@@ -348,10 +339,6 @@ public final class FileWrites {
         kept.add(write);
       }
       count++;
-    }
-
-    EarlierRun findEarlier(String prefix) {
-      return new EarlierRun(client.api(), layout, prefix, count);
     }
   }
 

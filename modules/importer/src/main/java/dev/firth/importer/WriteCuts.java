@@ -14,7 +14,7 @@ import java.util.function.Predicate;
  * <p>The cuts decide which rows a write ID names. Other weights would need other IDs.
  */
 final class WriteCuts implements Predicate<TextRows> {
-  static final int WRITE_BYTES = 1 << 20;
+  private static final int WRITE_BYTES = 1 << 20;
 
   /** Keeps a write's rows, and so its partitions, under 10,000. */
   private static final int ROW_WEIGHT = 128;
