@@ -41,8 +41,10 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   private final char @Nullable [] nullText;
   private final boolean padded;
 
-  /** Null if quotes surely enclose cells, or surely do not. */
-  private final @Nullable JoinedLines joinedLines;
+  private final boolean mayLackQuoting;
+
+  /** It follows the records only if quotes may be text, or if bad rows are set aside. */
+  private final JoinedLines joinedLines;
 
   /** For each of the table's columns, its cell or -1. */
   private final int[] cellOf;
@@ -115,7 +117,8 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
         IntStream.range(0, cellOf.length)
             .anyMatch(i -> cellOf[i] < 0 && constants[i] == null && row.children[i].required);
     this.width = Math.max(skipped.length(), Arrays.stream(used).max().orElse(-1) + 1);
-    this.joinedLines = syntax.mayLackQuoting() ? new JoinedLines(syntax.delimiter(), width) : null;
+    this.mayLackQuoting = syntax.mayLackQuoting();
+    this.joinedLines = new JoinedLines(syntax.delimiter(), width);
     this.parser = new RowParser(row, values);
     parser.screenWith(Lossless.screen(inferred));
     this.starts = new int[width + 1];
@@ -155,8 +158,9 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     return header;
   }
 
+  /** Null if quotes surely enclose cells, or surely do not. */
   @Nullable JoinedLines joinedLines() {
-    return joinedLines;
+    return mayLackQuoting ? joinedLines : null;
   }
 
   char mark() {
@@ -202,6 +206,8 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
       // Joined lines may be many good rows.
       if (rejected == null || JoinedLines.REFUSAL.equals(bad.getMessage())) {
         throw new BadLine(line, bad);
+      } else if (joinedLines.mayHoldLaterRows(cells)) {
+        throw new BadLine(line, JoinedLines.TORN + ": " + bad.getMessage());
       }
       rejected.add(new BadLine(line, bad), line + lineEnds);
     }
@@ -219,7 +225,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   public void encode(RowParser unused, Bytes out) {
     if (holed) {
       throw new BadValue(row, BadLine.ZERO_BYTES);
-    } else if (joinedLines != null && joinedLines.couldBeRows(cells)) {
+    } else if (mayLackQuoting && joinedLines.couldBeRows(cells)) {
       throw new BadValue(row, JoinedLines.REFUSAL);
     } else if (cells < width) {
       throw new BadValue(row, "it has %d cell(s), and %d are expected".formatted(cells, width));
@@ -270,9 +276,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     likeHeader = true;
     plain = !lacksRequiredColumn;
     problem = null;
-    if (joinedLines != null) {
-      joinedLines.beginRecord();
-    }
+    joinedLines.beginRecord();
     values.truncate(0);
     values.put(allPresent, 0, allPresent.size());
   }
@@ -281,7 +285,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   @Override
   protected void addField(char[] buffer, int offset, int length, boolean inQuotes) {
     int cell = cells++;
-    if (inQuotes && joinedLines != null) {
+    if (inQuotes && (mayLackQuoting || rejected != null)) {
       joinedLines.addQuoted(cell, buffer, offset, offset + length);
     }
     if (inQuotes && rejected != null) {

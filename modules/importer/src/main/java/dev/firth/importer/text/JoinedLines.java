@@ -11,11 +11,17 @@ final class JoinedLines {
       "quotes join lines that could each be a row. Give --quoting none if they are plain text, or"
           + " --quoting csv if they enclose a cell";
 
+  static final String TORN =
+      "a quote that opens here joins lines that could be rows into one bad row. Mend the quote, or the row";
+
   private final char delimiter;
   private final int width;
 
   private boolean joined;
   private boolean shortLine;
+
+  /** Whether a line after the first has a row's cells, or its closing quote could open a cell. */
+  private boolean laterRow;
 
   /** The cell in which the current line starts. */
   private int firstCell;
@@ -40,27 +46,37 @@ final class JoinedLines {
   void beginRecord() {
     joined = false;
     shortLine = false;
+    laterRow = false;
     firstCell = 0;
     enclosed = 0;
   }
 
   void addQuoted(int cell, char[] text, int from, int to) {
+    boolean manyLines = false;
     for (int at = from; at < to; at++) {
       if (text[at] == delimiter) {
         enclosed++;
       } else if (isLineEnd(text[at])) {
         boolean emptyLine = at > from && isLineEnd(text[at - 1]);
         shortLine |= !emptyLine && cellsThrough(cell) < width;
+        laterRow |= joined && !emptyLine && cellsThrough(cell) >= width;
+        manyLines = true;
         joined = true;
         firstCell = cell;
         enclosed = 0;
       }
     }
+    laterRow |= manyLines && text[text[to - 1] == ' ' ? to - 2 : to - 1] == delimiter;
   }
 
   /** For a record that has ended. */
   boolean couldBeRows(int cells) {
     return joined && !shortLine && cellsThrough(cells - 1) >= width;
+  }
+
+  /** For a record that has ended: whether it may be a torn line and the rows that followed it. */
+  boolean mayHoldLaterRows(int cells) {
+    return laterRow || (joined && enclosed > 0 && cellsThrough(cells - 1) >= width);
   }
 
   /** For a record that was read whole. Only a quoted cell can hold a line end or a delimiter. */

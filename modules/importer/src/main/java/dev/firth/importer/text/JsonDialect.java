@@ -1,5 +1,6 @@
 package dev.firth.importer.text;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -40,6 +41,10 @@ final class JsonDialect implements Dialect {
 
   private interface RowAction {
     void accept(JsonParser atRow) throws IOException;
+  }
+
+  private interface RowText {
+    void accept(long line, String row) throws IOException;
   }
 
   private final TextHead head;
@@ -115,19 +120,20 @@ final class JsonDialect implements Dialect {
   private void readApart(
       Body body, RowFeed feed, boolean mayStand, JsonRespeller respeller, RejectedLines rejected)
       throws IOException {
-    RowAction adding = json -> add(textOf(json), mayStand, respeller, feed);
+
+    RowText adding =
+        (line, row) -> {
+          try {
+            add(row, mayStand, respeller, feed);
+          } catch (BadValue bad) {
+            rejected.add(new BadLine(line, bad), row);
+          } catch (JsonProcessingException e) {
+            rejected.add(malformed(line, e), row);
+          }
+        };
     if (!hasRowsOnLines()) {
       eachRow(
-          open(body),
-          json -> {
-            long line = json.currentTokenLocation().getLineNr();
-            String row = textOf(json);
-            try {
-              add(row, mayStand, respeller, feed);
-            } catch (BadValue bad) {
-              rejected.add(new BadLine(line, bad), row);
-            }
-          });
+          open(body), json -> adding.accept(json.currentTokenLocation().getLineNr(), textOf(json)));
       return;
     }
     CellText text = CellText.of(head.charset(), ',');
@@ -135,19 +141,49 @@ final class JsonDialect implements Dialect {
     try (BufferedReader lines = new BufferedReader(text.reader(body.open()))) {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         number++;
+
+        String decoded;
         try {
-          eachRow(
-              JSON.createParser(text.string(feed.row(), line.toCharArray(), 0, line.length())),
-              adding);
+          decoded = text.string(feed.row(), line.toCharArray(), 0, line.length());
         } catch (BadValue bad) {
-          rejected.add(new BadLine(number, bad), number);
-        } catch (BadLine bad) {
-          rejected.add(new BadLine(number, bad.problem()), number);
+          reject(new String(line.getBytes(ISO_8859_1), UTF_8), new BadLine(number, bad), rejected);
+          continue;
         }
+        readLine(decoded, number, adding, rejected);
       }
     } catch (CharacterCodingException _) {
       throw BadLine.undecodable(number + 1, head.charset());
     }
+  }
+
+  /** A line may hold any number of rows. Those before a malformed one are read as usual. */
+  private void readLine(String line, long number, RowText adding, RejectedLines rejected)
+      throws IOException {
+    List<String> rows = new ArrayList<>();
+    int[] end = {0};
+    BadLine torn = null;
+    try {
+      eachRow(
+          JSON.createParser(line),
+          json -> {
+            int start = (int) json.currentTokenLocation().getCharOffset();
+            json.skipChildren();
+            end[0] = (int) json.currentLocation().getCharOffset();
+            rows.add(line.substring(start, end[0]));
+          });
+    } catch (BadLine bad) {
+      torn = new BadLine(number, bad.problem());
+    }
+    for (String row : rows) {
+      adding.accept(number, row);
+    }
+    if (torn != null) {
+      reject(line.substring(end[0]), torn, rejected);
+    }
+  }
+
+  private static void reject(String text, BadLine problem, RejectedLines rejected) {
+    TornJson.rows(text).forEach(row -> rejected.add(problem, row));
   }
 
   /** The first line may be the torn one. */
@@ -289,16 +325,19 @@ final class JsonDialect implements Dialect {
         }
       } catch (JsonProcessingException e) {
         long at = json.getParsingContext().inRoot() ? json.currentLocation().getLineNr() : line;
-        throw new BadLine(
-            at,
-            "malformed JSON: "
-                + e.getOriginalMessage().replaceAll(" \\((start marker|for ).*", ""));
+        throw malformed(at, e);
       }
     } catch (BadValue bad) {
       throw new BadLine(line, bad);
     } catch (CharacterCodingException _) {
       throw BadLine.undecodable(line, head.charset());
     }
+  }
+
+  private static BadLine malformed(long line, JsonProcessingException e) {
+    return new BadLine(
+        line,
+        "malformed JSON: " + e.getOriginalMessage().replaceAll(" \\((start marker|for ).*", ""));
   }
 
   private Type typeOf(JsonParser json, String path) throws IOException {
