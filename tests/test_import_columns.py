@@ -33,14 +33,14 @@ def test_folders_give_columns_to_files_of_every_format(
 ) -> None:
     save(tmp_path / "day=2027-01-01/m=01/at=a%2Fb+c%/0", pa.table({"n": [0, 1]}))
     save(tmp_path / "day=2027-01-02/m=12/at=Z%C3%BCrich/0", "n\n2\n")
-    save(tmp_path / "day=__HIVE_DEFAULT_PARTITION__/m=12/at=x/0", '{"n": 3} {"n": 4, "at": "y"}')
+    save(tmp_path / "day=__HIVE_DEFAULT_PARTITION__/m=12/at=x/0", '{"n": 3} {"n": 4, "at": "x"}')
     first, second = dt.date(2027, 1, 1), dt.date(2027, 1, 2)
     rows = [
         (0, "a/b+c%", first, "01"),
         (1, "a/b+c%", first, "01"),
         (2, "Zürich", second, "12"),
         (3, "x", None, "12"),
-        (4, "y", None, "12"),
+        (4, "x", None, "12"),
     ]
 
     cluster.firth("import", table, str(tmp_path), "--partition-by=day", "--key=n")

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.fs
 import pytest
 
 import firth
@@ -56,6 +57,99 @@ def test_a_folder_that_grows_is_loaded_once(
     assert "0.csv. To leave them out, give --skip-changed" in refusal(cluster, *nightly)
     cluster.firth(*nightly, "--skip-changed")
     assert numbers(cluster, table) == [*range(7)]
+
+
+def test_a_new_link_to_a_loaded_file_adds_nothing(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    nightly = "import", table, str(tmp_path), "--new-files"
+    arrive(tmp_path, 5)
+    cluster.firth(*nightly)
+    for name in "0.csv", "9.csv":
+        (tmp_path / name).hardlink_to(tmp_path / "5.csv")
+
+    assert "no new files" in cluster.firth(*nightly).stdout
+
+
+@pytest.mark.parametrize(
+    ("mode", "gone", "in_steps"),
+    [("--new-files", False, True), ("--new-files", True, False), ("--replace", False, False)],
+)
+def test_a_night_that_died_does_not_hold_up_the_next(
+    cluster: DevCluster, table: str, tmp_path: Path, mode: str, gone: bool, in_steps: bool
+) -> None:
+    def steps(*later: str) -> None:
+        planned = cluster.firth("import", "plan", table, str(tmp_path), mode).stdout.strip()
+        for step in later:
+            cluster.firth("import", step, planned)
+
+    arrive(tmp_path, 0, 1)
+    steps("work")
+    arrive(tmp_path, 2)
+    if gone:
+        (tmp_path / "0.csv").unlink()
+
+    if in_steps:
+        steps("work", "commit")
+    else:
+        cluster.firth("import", table, str(tmp_path), mode)
+
+    assert numbers(cluster, table) == ([1, 2] if gone else [0, 1, 2])
+
+
+def test_a_first_night_that_died_does_not_keep_the_name_from_one_with_another_id(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    arrive(tmp_path, 0)
+    cluster.firth("import", "plan", table, str(tmp_path), "--new-files", f"--id={table}.1")
+    cluster.firth("import", "work", f"{table}.1")
+    arrive(tmp_path, 1)
+
+    cluster.firth("import", table, str(tmp_path), "--new-files", f"--id={table}.2")
+
+    assert numbers(cluster, table) == [0, 1]
+
+
+def test_a_night_without_rows_does_not_hold_up_the_next(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    nightly = "import", table, str(tmp_path), "--replace"
+    arrive(tmp_path, 0)
+    cluster.firth(*nightly)
+    (tmp_path / "0.csv").write_text("day,n\n")
+    assert "has no rows" in refusal(cluster, *nightly)
+    (tmp_path / "0.csv").write_text("day,n\nwed,7\n")
+
+    cluster.firth(*nightly)
+
+    assert numbers(cluster, table) == [7]
+
+
+def test_a_plan_that_was_never_opened_does_not_stop_the_next_night(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    arrive(tmp_path, 0)
+    first = cluster.firth("import", "plan", table, str(tmp_path), "--new-files").stdout.strip()
+    cluster.request("POST", f"/api/imports/{first}/abort")
+    # The job's next ID gets a plan and nothing else, as from a node that died after storing it.
+    store = cluster.filesystem()
+    plans = store.get_file_info(pyarrow.fs.FileSelector(f"{cluster.store['bucket']}/imports/plans"))
+    [path] = [plan.path for plan in plans if plan.base_name == first]
+    with store.open_input_stream(path) as stored, store.open_output_stream(f"{path}-2") as copy:
+        plan = json.loads(stored.read()) | {"id": f"{first}-2", "nonce": "0123456789abcdef"}
+        del plan["crc32c"]
+        copy.write(json.dumps(plan).encode())
+    assert "never opened" in str(cluster.request("GET", f"/api/imports/{first}-2")[1])
+    arrive(tmp_path, 1)
+
+    cluster.firth("import", table, str(tmp_path), "--new-files")
+
+    assert numbers(cluster, table) == [0, 1]
+
+
+def test_an_empty_folder_has_no_new_files(cluster: DevCluster, table: str, tmp_path: Path) -> None:
+    assert "no new files" in cluster.firth("import", table, str(tmp_path), "--new-files").stdout
+    assert "no files" in refusal(cluster, "import", table, str(tmp_path), "--replace")
 
 
 def test_a_fixed_id_and_a_misspelt_skip_do_not_pass_in_silence(

@@ -89,9 +89,7 @@ final class ImportCommand implements Callable<Integer> {
     Job wanted = job.job();
     try (FirthClient client = access.connect()) {
       Optional<ImportStatus> status =
-          new Planner(client, access.stores(client), access::note)
-              .plan(wanted)
-              .map(Planner.Planned::status);
+          new Planner(client, access.stores(client), access::note).planWhole(wanted);
       access.note(status.map(ImportText::describe).orElse("There are no new files."));
       output.print(
           status.map(ImportStatus::json).orElseGet(() -> nothingNew(wanted)),

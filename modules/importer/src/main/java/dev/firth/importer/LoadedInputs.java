@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What a table has had of a job's files. The commit checks again, but this saves the work. */
 final class LoadedInputs {
@@ -25,17 +26,26 @@ final class LoadedInputs {
   LoadedInputs(FirthClient client, String table, List<InputFile> files) {
     this.table = table;
     this.files = files;
-    // Release 0.3.0 noted a file by the path that it was given, without following links.
-    List<InputFile> linked = files.stream().filter(file -> file.resolved() != null).toList();
-    List<InputFile> asked = new ArrayList<>(files);
-    linked.forEach(file -> asked.add(file.withResolved(null)));
+    List<InputFile> asked = new ArrayList<>();
+    List<InputFile> askedFor = new ArrayList<>();
+    for (InputFile file : files) {
+      for (InputFile path : file.paths().flatMap(LoadedInputs::spellings).toList()) {
+        asked.add(path);
+        askedFor.add(file);
+      }
+    }
     answer = client.loadedFiles(table, asked);
     for (int index : answer.loaded()) {
-      InputFile file = index < files.size() ? files.get(index) : linked.get(index - files.size());
+      InputFile file = askedFor.get(index);
       if (loaded.add(file) && answer.changed().contains(index)) {
         changed.add(file);
       }
     }
+  }
+
+  /** Release 0.3.0 noted a file by the path that it was given, without following links. */
+  private static Stream<InputFile> spellings(InputFile path) {
+    return path.resolved() == null ? Stream.of(path) : Stream.of(path, path.withResolved(null));
   }
 
   /** How many imports the table has had. */
@@ -65,7 +75,7 @@ final class LoadedInputs {
     if (!changed.isEmpty() && !skipChanged) {
       throw new FirthException(
           ErrorCode.CONFLICT,
-          "%d file(s) have changed since table %s loaded them: %s. To leave them out, give --skip-changed. To add all the rows that they have now, first import them with --append"
+          "%d file(s) have changed since table %s loaded them, or were loaded by another path: %s. To leave them out, give --skip-changed. To add all the rows that they have now, first import them with --append"
               .formatted(changed.size(), table, some(changed)));
     }
     if (anyLoaded()) {

@@ -15,6 +15,7 @@ import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.schema.Partitioning;
 import dev.firth.importer.schema.TypeText;
 import dev.firth.importer.text.ReadOptions;
+import dev.firth.imports.Imports;
 import dev.firth.rows.WriteRules;
 import dev.firth.runtime.Json;
 import dev.firth.tables.ImportTables;
@@ -32,7 +33,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -65,46 +65,54 @@ public final class Planner {
 
   /** Nothing if the job is for new files, and there are none. */
   public Optional<Planned> plan(Job job) throws IOException {
+    return plan(job, false);
+  }
+
+  /** As {@link #plan}, for a caller that does one import only, which should leave no files. */
+  public Optional<ImportStatus> planWhole(Job job) throws IOException {
+    return plan(job, true).map(Planned::status);
+  }
+
+  private Optional<Planned> plan(Job job, boolean whole) throws IOException {
     TableName.parse(job.table());
-    List<InputFile> files = inputs.find(job.places(), job.folders(), notes);
+    List<InputFile> files =
+        job.load().mode() == Load.Mode.NEW_FILES
+            ? inputs.findAny(job.places(), job.folders(), notes)
+            : inputs.find(job.places(), job.folders(), notes);
     Optional<ImportStatus> named = Optional.ofNullable(job.id()).flatMap(this::status);
     if (named.isPresent()) {
       return Optional.of(new Planned(resume(named.get(), job, files), false));
     }
     return job.load().recurs()
-        ? planNext(job, files)
+        ? planNext(job, files, whole)
         : Optional.of(openOrResume(defaultId(job), job, files));
   }
 
   /**
    * Finds the open run of a job that recurs, or plans the next, numbered by its table's imports.
    */
-  private Optional<Planned> planNext(Job job, List<InputFile> found) throws IOException {
+  private Optional<Planned> planNext(Job job, List<InputFile> found, boolean whole)
+      throws IOException {
     boolean onlyNew = job.load().mode() == Load.Mode.NEW_FILES;
     LoadedInputs had = new LoadedInputs(client, job.table(), onlyNew ? found : List.of());
     List<InputFile> files = onlyNew ? had.onlyNew(job.load().skipChanged(), notes) : found;
     String kind = "-" + job.load().mode().name().toLowerCase(Locale.ROOT).replace('_', '-') + ".";
     String series = defaultId(job) + kind;
-    for (String id : job.id() == null ? had.openImports() : List.<String>of()) {
+    OpenRuns runs = new OpenRuns(client, job, settings(job), found, notes);
+    for (String id : had.openImports()) {
       BulkImport earlier = client.bulkImport(id);
       boolean same =
-          id.startsWith(series) || (onlyNew && id.contains(kind) && covers(job, found, earlier));
-      if (same && (!onlyNew || keepIfStillNew(earlier, job))) {
+          job.id() == null
+              && (id.startsWith(series) || (onlyNew && id.contains(kind) && runs.covers(earlier)));
+      if (!same) {
+        runs.freeTableOf(earlier);
+      } else if (runs.keep(earlier, whole ? files : List.of())) {
         return Optional.of(new Planned(resume(earlier.status(), job, found), onlyNew));
       }
     }
     return files.isEmpty()
         ? Optional.empty()
         : Optional.of(openOrResume(series + had.imports(), job, files));
-  }
-
-  /** A shell's glob that has grown gives other places, and so another ID, to the same job. */
-  private static boolean covers(Job job, List<InputFile> files, BulkImport earlier) {
-    return earlier.status().options().path("settings").asText().equals(settings(job))
-        && files.stream()
-            .map(InputFile::uri)
-            .collect(Collectors.toSet())
-            .containsAll(new PinnedFiles(earlier).files().keySet());
   }
 
   /** An import that cannot be resumed leaves its place to the next number. */
@@ -116,7 +124,14 @@ public final class Planner {
       String id = firstId + (number == 1 ? "" : "-" + number);
       Optional<ImportStatus> earlier = status(id);
       if (earlier.isEmpty()) {
-        return new Planned(open(id, job, files), false);
+        try {
+          return new Planned(open(id, job, files), false);
+        } catch (FirthException e) {
+          // Should that plan yet be opened, it is as when two runs race, which such a job survives.
+          if (!(e.code() == ErrorCode.CONFLICT && job.load().recurs() && wasNeverOpened(id))) {
+            throw e;
+          }
+        }
       } else if (job.load().recurs()
           ? earlier.get().state() == ImportStatus.State.OPEN
           : !isVoid(earlier.get())) {
@@ -126,21 +141,18 @@ public final class Planner {
     }
   }
 
-  private Optional<ImportStatus> status(String id) {
-    return unlessMissing(client.bulkImport(id)::status);
+  /** Whether a run stored a plan under this ID, and got no further. */
+  private boolean wasNeverOpened(String id) {
+    try {
+      client.bulkImport(id).status();
+      return false;
+    } catch (FirthException e) {
+      return Imports.saysNeverOpened(e);
+    }
   }
 
-  /** Aborts an earlier run if another import has loaded some of its files: it can never commit. */
-  private boolean keepIfStillNew(BulkImport earlier, Job job) {
-    if (!new LoadedInputs(
-                client, job.table(), List.copyOf(new PinnedFiles(earlier).files().values()))
-            .anyLoaded()
-        || earlier.status().state() == ImportStatus.State.COMMITTED) {
-      return true;
-    }
-    notes.accept(
-        "Aborted import " + earlier.abort().id() + ", as another has loaded some of its files");
-    return false;
+  private Optional<ImportStatus> status(String id) {
+    return unlessMissing(client.bulkImport(id)::status);
   }
 
   /** Commits an import, whoever planned it. */

@@ -59,8 +59,18 @@ record Readers(
     return new Readers(inputs, options, spellings, rows, notes);
   }
 
+  /** Refuses a file whose links give a column other values than its own path does. */
   FileColumns columns(InputFile file) {
-    return new FileColumns(file.uri(), options, spellings);
+    FileColumns columns = new FileColumns(file.uri(), options, spellings);
+    for (InputFile link : file.links()) {
+      if (!columns.folders().containsAll(columns(link).folders())) {
+        throw new FirthException(
+            ErrorCode.INVALID,
+            "%s and %s are one file, but their folders give it different values. Leave one out, or make it a copy"
+                .formatted(file.uri(), link.uri()));
+      }
+    }
+    return columns;
   }
 
   /** The range's row groups, or nothing if the file is text. */
@@ -76,15 +86,17 @@ record Readers(
   }
 
   void readText(Range range, RowFeed feed) throws IOException {
-    new TextFile(inputs, range.file(), columns(range.file()))
-        .read(range, screened(feed), badRows, notes);
+    FileColumns columns = columns(range.file());
+    new TextFile(inputs, range.file(), columns)
+        .read(range, screened(feed, columns), badRows, notes);
   }
 
   void readParquet(ParquetSlice slice, RowFeed feed) throws IOException {
-    ParquetRows.read(slice, screened(feed), badRows);
+    ParquetRows.read(slice, screened(feed, slice.columns()), badRows);
   }
 
-  private RowFeed screened(RowFeed feed) {
+  private RowFeed screened(RowFeed feed, FileColumns columns) {
+    feed.checkWith(columns);
     feed.screenWith(Lossless.screen(options.inferred()));
     return feed;
   }
@@ -107,10 +119,14 @@ record Readers(
   /** The schema that a sample of the files suggests. */
   Schema infer(List<InputFile> files) throws IOException {
     Type row = Widening.NOTHING;
-    boolean anyText = false;
-    for (Sampled file : sampleTypes(files)) {
-      anyText |= file.text();
-      row = Widening.merge(row, file.row(), "", file.text());
+    List<Sampled> sample = sampleTypes(files);
+    boolean anyText = sample.stream().anyMatch(Sampled::text);
+    boolean allText = sample.stream().allMatch(Sampled::text);
+    for (Sampled file : sample) {
+      row =
+          allText
+              ? Widening.merge(row, file.row(), "", true)
+              : Widening.mergeBesideParquet(row, file.row(), file.text());
     }
     if (!row.isStructType() || row.asStructType().fields().isEmpty()) {
       throw new FirthException(

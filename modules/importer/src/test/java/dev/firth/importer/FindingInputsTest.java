@@ -10,11 +10,16 @@ import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.text.ReadOptions;
 import dev.firth.runtime.Json;
 import dev.firth.store.MemoryStore;
+import dev.firth.store.Store;
+import dev.firth.store.StoreException;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,6 +55,24 @@ class FindingInputsTest {
     put("in", "n");
     assertThatThrownBy(() -> find("in")).hasMessageContaining("both a file and a folder");
     assertThat(find("in/").uri()).isEqualTo("s3://lake/in/0.csv");
+  }
+
+  @Test
+  void anOutageIsWaitedOutHoweverManyTriesItTakes() throws IOException {
+    put("0.csv", "n");
+    AtomicInteger failures = new AtomicInteger(10);
+    Store failing =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(),
+                new Class<?>[] {Store.class},
+                (_, method, arguments) ->
+                    failures.getAndDecrement() > 0
+                        ? CompletableFuture.failedFuture(new StoreException("refused", true))
+                        : method.invoke(store, arguments));
+
+    assertThat(new Inputs(new ObjectStores(_ -> failing)).find(List.of("s3://lake/0.csv")))
+        .hasSize(1);
   }
 
   @Test

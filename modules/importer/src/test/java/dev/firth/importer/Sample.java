@@ -43,7 +43,7 @@ final class Sample {
   private final Readers readers;
 
   Sample(Path folder, byte[] content, ReadOptions options) throws IOException {
-    this.folder = folder;
+    this.folder = Files.createDirectories(folder);
     Path path = Files.write(Files.createTempFile(folder, "sample", ""), content);
     Inputs inputs = new Inputs(new ObjectStores(_ -> new MemoryStore(() -> 0)));
     file = inputs.find(List.of(path.toString())).getFirst();
@@ -102,6 +102,10 @@ final class Sample {
 
   private Parallel.Action<RowFeed> pieces(Readers reader, long pieceBytes) {
     return feed -> {
+      if (pieceBytes == Long.MAX_VALUE) {
+        reader.read(file, feed);
+        return;
+      }
       for (Range piece : file.whole().cut(pieceBytes)) {
         reader.readText(piece, feed);
       }

@@ -1,6 +1,11 @@
 package dev.firth.importer.input;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,16 +15,35 @@ import org.jspecify.annotations.Nullable;
  * @param etag of an object. Its time does not tell versions apart: S3 gives that in seconds, and
  *     dates an upload in parts by its start. Null on a disk, and in the plans of earlier releases.
  * @param resolved the path that links lead to, if it is another. A table remembers the file by it.
+ * @param links the other paths by which the search found it. They are no part of a plan.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record InputFile(
-    String uri, long size, long modifiedMs, @Nullable String etag, @Nullable String resolved) {
+    String uri,
+    long size,
+    long modifiedMs,
+    @Nullable String etag,
+    @Nullable String resolved,
+    @JsonIgnore List<InputFile> links) {
+  public InputFile {
+    links = requireNonNullElse(links, List.of());
+  }
+
   public InputFile(String uri, long size, long modifiedMs, @Nullable String etag) {
-    this(uri, size, modifiedMs, etag, null);
+    this(uri, size, modifiedMs, etag, null, List.of());
   }
 
   public InputFile withResolved(@Nullable String path) {
-    return new InputFile(uri, size, modifiedMs, etag, uri.equals(path) ? null : path);
+    return new InputFile(uri, size, modifiedMs, etag, uri.equals(path) ? null : path, links);
+  }
+
+  InputFile withLinks(List<InputFile> others) {
+    return new InputFile(uri, size, modifiedMs, etag, resolved, others);
+  }
+
+  /** This path and its links, each by itself. */
+  public Stream<InputFile> paths() {
+    return Stream.concat(Stream.of(links.isEmpty() ? this : withLinks(List.of())), links.stream());
   }
 
   public Range whole() {

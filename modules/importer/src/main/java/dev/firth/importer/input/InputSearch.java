@@ -34,16 +34,18 @@ final class InputSearch {
     this.hidden = new HiddenFiles(rules.hidden());
   }
 
-  List<InputFile> find(List<String> places, Consumer<String> notes) throws IOException {
+  List<InputFile> find(List<String> places, boolean mayBeEmpty, Consumer<String> notes)
+      throws IOException {
     Map<Object, InputFile> files = new LinkedHashMap<>();
     Set<String> spellings = new LinkedHashSet<>();
     for (String place : places) {
       List<InputFile> found = onStore(place) ? findOnStore(place) : findOnDisk(Path.of(place));
-      if (found.isEmpty()) {
+      // A store has no empty folders, so there the place may be misspelt.
+      if (found.isEmpty() && (!mayBeEmpty || onStore(place))) {
         throw new FirthException(ErrorCode.NOT_FOUND, "There are no files at " + place);
       }
       for (InputFile file : found) {
-        files.putIfAbsent(onStore(place) ? file.uri() : identity(file), file);
+        files.merge(onStore(place) ? file.uri() : identity(file), file, InputSearch::joined);
       }
       spellings.add(
           onStore(place) ? Inputs.absolute(place) : Path.of(place).toRealPath().toString());
@@ -53,6 +55,19 @@ final class InputSearch {
     }
     hidden.tell(notes);
     return List.copyOf(files.values());
+  }
+
+  /** A file is read by the first of its paths that gives the most columns a value. */
+  private static InputFile joined(InputFile known, InputFile other) {
+    InputFile chosen = columnFolders(other) > columnFolders(known) ? other : known;
+    return chosen.withLinks(
+        Stream.concat(known.paths(), other.paths())
+            .filter(path -> !path.uri().equals(chosen.uri()))
+            .toList());
+  }
+
+  private static long columnFolders(InputFile file) {
+    return Inputs.COLUMN_FOLDER.matcher(file.uri()).results().count();
   }
 
   private List<InputFile> findOnStore(String place) throws IOException {

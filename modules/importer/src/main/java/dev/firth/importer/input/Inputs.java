@@ -13,9 +13,13 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** Finds and reads input files, on a disk or on a store. Safe for any thread. */
 public final class Inputs {
+  /** Spark and Hive move a partition column out of the files and into the folders' names. */
+  public static final Pattern COLUMN_FOLDER = Pattern.compile("/([^/=]+)=([^/]*)(?=/)");
+
   /** A store's reads cost a round trip each. A disk's should stay in the processor's cache. */
   private static final int STORE_READ_BYTES = 16 << 20;
 
@@ -46,7 +50,13 @@ public final class Inputs {
   /** The files at or under these paths and URIs, each once, in the order given. */
   public List<InputFile> find(List<String> places, FolderRules rules, Consumer<String> notes)
       throws IOException {
-    return new InputSearch(stores, rules).find(places, notes);
+    return new InputSearch(stores, rules).find(places, false, notes);
+  }
+
+  /** As {@link #find}, but a folder on a disk may be empty. */
+  public List<InputFile> findAny(List<String> places, FolderRules rules, Consumer<String> notes)
+      throws IOException {
+    return new InputSearch(stores, rules).find(places, true, notes);
   }
 
   /** The one spelling of a place, whatever the working directory. */

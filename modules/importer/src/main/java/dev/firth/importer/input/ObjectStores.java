@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ import java.util.function.Function;
 public final class ObjectStores {
   public static final String SCHEME = "s3://";
 
-  private static final int TRIES = 10;
+  private static final Duration OUTAGE = Duration.ofMinutes(2);
   private static final long FIRST_BACKOFF_MS = 50;
   private static final long MAX_BACKOFF_MS = 5_000;
 
@@ -126,23 +127,26 @@ public final class ObjectStores {
       Buckets buckets, String uri, BiFunction<Store, String, CompletableFuture<T>> request)
       throws IOException {
     Store store = buckets.of(uri);
+    long startNanos = System.nanoTime();
     try {
       for (int tried = 1; ; tried++) {
+        // The last try begins after the longest outage has ended.
+        boolean last = System.nanoTime() - startNanos > OUTAGE.toNanos();
         try {
           return request.apply(store, key(uri)).get();
         } catch (ExecutionException e) {
           Throwable cause = Futures.cause(e);
-          if (tried == TRIES || !(cause instanceof StoreException failure && failure.retry())) {
+          if (last || !(cause instanceof StoreException failure && failure.retry())) {
             throw new IOException(
                 "The store failed on "
                     + uri
                     + ": "
                     + cause.getMessage()
-                    + (tried == TRIES ? "" : buckets.advice()),
+                    + (last ? "" : buckets.advice()),
                 e);
           }
         }
-        long ceilingMs = Math.min(MAX_BACKOFF_MS, FIRST_BACKOFF_MS << tried);
+        long ceilingMs = Math.min(MAX_BACKOFF_MS, FIRST_BACKOFF_MS << Math.min(tried, Byte.SIZE));
         Thread.sleep(ThreadLocalRandom.current().nextLong(ceilingMs));
       }
     } catch (InterruptedException _) {

@@ -6,8 +6,10 @@ import dev.firth.rows.format.ColumnBatch;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.text.RowParser;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Where every reader puts its rows. They are passed on in batches. For one thread. */
 public final class RowFeed {
@@ -30,7 +32,15 @@ public final class RowFeed {
     void accept(ColumnBatch rows) throws IOException;
   }
 
+  /** A demand of one file on each of its rows. It throws to end the reading. */
+  public interface RowCheck {
+    boolean isNeeded();
+
+    void check(Field row, ByteBuffer encoded);
+  }
+
   private TextRows rows;
+  private @Nullable RowCheck rowCheck;
   private final Predicate<TextRows> isFull;
   private final Drain drain;
   private RowParser.Screen screen = (_, _) -> {};
@@ -62,6 +72,10 @@ public final class RowFeed {
     rows.screenWith(screen);
   }
 
+  public void checkWith(RowCheck check) {
+    rowCheck = check;
+  }
+
   /** The table's columns. */
   public Field row() {
     return rows.row();
@@ -75,6 +89,9 @@ public final class RowFeed {
     } finally {
       midRow = false;
     }
+    if (rowCheck != null && rowCheck.isNeeded()) {
+      rowCheck.check(row(), rows.lastRow());
+    }
     count++;
     if (isFull.test(rows)) {
       flush();
@@ -82,7 +99,7 @@ public final class RowFeed {
   }
 
   public boolean takesColumns() {
-    return drain instanceof ColumnDrain;
+    return drain instanceof ColumnDrain && (rowCheck == null || !rowCheck.isNeeded());
   }
 
   /** Only if it {@link #takesColumns}. */

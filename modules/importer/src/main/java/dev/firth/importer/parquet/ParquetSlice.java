@@ -85,7 +85,7 @@ public final class ParquetSlice {
     return PandasIndex.onlyIn(footer).stream().filter(one -> !columns.skips(one.name())).toList();
   }
 
-  FileColumns columns() {
+  public FileColumns columns() {
     return columns;
   }
 

@@ -32,6 +32,7 @@ public final class Widening {
       EnumSet.of(TypeID.INTEGER, TypeID.LONG, TypeID.FLOAT, TypeID.DOUBLE, TypeID.DECIMAL);
   private static final Set<TypeID> SPELLED =
       EnumSet.of(TypeID.STRING, TypeID.DATE, TypeID.TIME, TypeID.TIMESTAMP);
+  private static final Set<TypeID> DATED = EnumSet.of(TypeID.DATE, TypeID.TIMESTAMP);
 
   private Widening() {}
 
@@ -87,34 +88,54 @@ public final class Widening {
    * @param text whether all values are text, as in CSV, so that a string holds any two
    */
   public static Type merge(Type a, Type b, String path, boolean text) {
+    return merge(a, b, path, new Origin(text, false));
+  }
+
+  /** As the other, for the rows of files of which some are Parquet. */
+  public static Type mergeBesideParquet(Type a, Type b, boolean text) {
+    return merge(a, b, "", new Origin(text, true));
+  }
+
+  /** Parquet's times have no text that a string could keep. */
+  private record Origin(boolean text, boolean parquet) {}
+
+  private static Type merge(Type a, Type b, String path, Origin from) {
     if (a.equals(b) || b.equals(NOTHING)) {
       return a;
     } else if (a.equals(NOTHING)) {
       return b;
     } else if (isNanos(a) || isNanos(b)) {
-      Type merged = merge(micros(a), micros(b), path, text);
+      Type merged = merge(micros(a), micros(b), path, from);
       return merged instanceof Types.TimestampType time ? nanos(time) : merged;
     } else if (a.isStructType() && b.isStructType()) {
-      return mergeStructs(a.asStructType(), b.asStructType(), path, text);
+      return mergeStructs(a.asStructType(), b.asStructType(), path, from);
     } else if (a.isListType() && b.isListType()) {
-      return list(merge(a.asListType().elementType(), b.asListType().elementType(), path, text));
+      return list(merge(a.asListType().elementType(), b.asListType().elementType(), path, from));
     } else if (a.isMapType() && b.isMapType()) {
       return map(
-          merge(a.asMapType().keyType(), b.asMapType().keyType(), path, text),
-          merge(a.asMapType().valueType(), b.asMapType().valueType(), path, text));
+          merge(a.asMapType().keyType(), b.asMapType().keyType(), path, from),
+          merge(a.asMapType().valueType(), b.asMapType().valueType(), path, from));
     }
     Type wider = covers(a, b) ? a : b;
     if (covers(wider, a) && covers(wider, b)) {
       return wider;
     } else if (NUMBERS.contains(a.typeId()) && NUMBERS.contains(b.typeId()) && !exact(a, b)) {
       return Types.DoubleType.get();
-    } else if (text || (SPELLED.contains(a.typeId()) && SPELLED.contains(b.typeId()))) {
+    } else if (from.parquet() && DATED.contains(a.typeId()) && DATED.contains(b.typeId())) {
+      return Types.TimestampType.withZone();
+    } else if (from.text() || staysText(a, b, from)) {
       return Types.StringType.get();
     }
     throw new FirthException(
         ErrorCode.INVALID,
         "Column '%s' holds both %s and %s values. Give its type with --schema"
             .formatted(path, name(a), name(b)));
+  }
+
+  private static boolean staysText(Type a, Type b, Origin from) {
+    return SPELLED.contains(a.typeId())
+        && SPELLED.contains(b.typeId())
+        && (!from.parquet() || a.typeId() == TypeID.STRING || b.typeId() == TypeID.STRING);
   }
 
   /** A schema with IDs, in which what was always null is a string. */
@@ -179,7 +200,7 @@ public final class Widening {
    * NameSpellings} refuses such inputs when they are read, unless the user allows them.
    */
   private static Type mergeStructs(
-      Types.StructType a, Types.StructType b, String path, boolean text) {
+      Types.StructType a, Types.StructType b, String path, Origin from) {
     List<NestedField> fields = new ArrayList<>(a.fields());
     List<String> names = a.fields().stream().map(NestedField::name).toList();
     for (NestedField field : b.fields()) {
@@ -189,7 +210,7 @@ public final class Widening {
       } else {
         String inner = path.isEmpty() ? field.name() : path + "." + field.name();
         fields.set(
-            at, field(names.get(at), merge(fields.get(at).type(), field.type(), inner, text)));
+            at, field(names.get(at), merge(fields.get(at).type(), field.type(), inner, from)));
       }
     }
     return Types.StructType.of(fields);

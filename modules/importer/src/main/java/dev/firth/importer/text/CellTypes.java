@@ -29,6 +29,9 @@ public final class CellTypes {
               + "\\+\\d{7,}|[\\d ]+ \\d+|\\d{1,3}(\\.(1\\d\\d|2[0-4]\\d|25[0-5])){3}|"
               + PADDED_ADDRESS);
 
+  /** Such as 2024.1.10, which is as often a version as a date. */
+  private static final Pattern VERSION = Pattern.compile("\\d{4}\\.\\d+[-.]\\d+");
+
   private static final Pattern INTEGER = Pattern.compile("-?\\d+");
 
   private static final int EXACT_DIGITS = 15;
@@ -91,7 +94,7 @@ public final class CellTypes {
       Moment moment = Moment.read(text, order);
       if (moment != null) {
         if (moment.time() == null) {
-          return Types.DateType.get();
+          return VERSION.matcher(text).matches() ? STRING : Types.DateType.get();
         }
         Types.TimestampType type =
             moment.offset() == null

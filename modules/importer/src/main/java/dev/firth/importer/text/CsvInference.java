@@ -60,6 +60,18 @@ final class CsvInference {
         }
       }
     }
+    if (options.decimalMark() == null
+        && spelling.mark() != DecimalMark.COMMA
+        && Spelling.isNumber(type)
+        && ThousandsCommas.doubtful(values(rows, column).toList()).orElse(null)
+            instanceof String cell) {
+      throw new BadLine(
+          lineOf(cell, column),
+          new BadValue(
+              name,
+              "'%s' could be a number or a list. Give --decimal-mark point for a number, or a --schema to keep it as text"
+                  .formatted(BadValue.shorten(cell))));
+    }
     return type;
   }
 

@@ -5,7 +5,7 @@ import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.text.PlainValues;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * Encodes dates as spreadsheets save them, such as 31.01.2027 or 1/31/2027 3:04:05 PM, without
@@ -15,14 +15,14 @@ import java.util.function.Supplier;
 final class DigitDates {
   private static final int DATE_CHARS = "2027-01-31".length();
 
-  private final Supplier<Optional<DateOrder>> order;
+  private final Function<Character, Optional<DateOrder>> order;
   private final char[] iso = "0000-00-00T00:00:00".toCharArray();
   private char[] text = {};
   private int at;
   private int end;
 
   /** The order is asked for only when a date needs it. */
-  DigitDates(Supplier<Optional<DateOrder>> order) {
+  DigitDates(Function<Character, Optional<DateOrder>> order) {
     this.order = order;
   }
 
@@ -50,7 +50,7 @@ final class DigitDates {
       return setDate(first, second, number(1, 2));
     }
     int year = number(4, 4);
-    return switch (year < 0 ? null : order.get().orElse(null)) {
+    return switch (year < 0 ? null : order.apply(text[start + firstDigits]).orElse(null)) {
       case DMY -> setDate(year, second, first);
       case MDY -> setDate(year, first, second);
       case null -> false;

@@ -1,22 +1,30 @@
 package dev.firth.importer.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
+import dev.firth.importer.input.Inputs;
+import dev.firth.importer.input.RowFeed;
 import dev.firth.importer.schema.ColumnNames;
 import dev.firth.importer.schema.NameSpellings;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
+import dev.firth.rows.format.RowBytes;
 import dev.firth.rows.format.RowChecker;
 import dev.firth.rows.text.TextValues;
+import dev.firth.tables.ImportTables;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
@@ -27,9 +35,9 @@ import org.jspecify.annotations.Nullable;
  * How one input's columns become the table's: which are left out, which of the table's the others
  * mean, and which values the names of its folders add. For one thread at a time.
  */
-public final class FileColumns {
-  /** Spark and Hive move a partition column out of the files and into the folders' names. */
-  private static final Pattern COLUMN_FOLDER = Pattern.compile("/([^/=]+)=([^/]*)(?=/)");
+public final class FileColumns implements RowFeed.RowCheck {
+  /** Their folders are often padded, as in {@code day=01}, and mean a number all the same. */
+  private static final Pattern CALENDAR = Pattern.compile("(?i)month|week|day|hour|minute");
 
   private static final Pattern ESCAPES = Pattern.compile("(%\\p{XDigit}{2})+");
   private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
@@ -39,6 +47,12 @@ public final class FileColumns {
   private final NameSpellings spellings;
   private final IdentityHashMap<Field, Map<String, Integer>> found = new IdentityHashMap<>();
   private final Map<String, Boolean> skipped = new HashMap<>();
+
+  /** By position, the columns that both the file and a folder have. */
+  private final NavigableMap<Integer, Repeated> repeated = new TreeMap<>();
+
+  /** A folder's value in the row format, or null if it stands for none. */
+  private record Repeated(Folder folder, @Nullable ByteBuffer value) {}
 
   /** A folder such as {@code depot=north}. */
   public record Folder(String name, @Nullable String value) {}
@@ -92,7 +106,7 @@ public final class FileColumns {
     if (options.ignoreFolderColumns()) {
       return List.of();
     }
-    return COLUMN_FOLDER
+    return Inputs.COLUMN_FOLDER
         .matcher(uri)
         .results()
         .map(
@@ -113,23 +127,59 @@ public final class FileColumns {
     return at;
   }
 
-  /** The folders' values by their columns' positions, except for columns that the file has. */
+  /**
+   * The folders' values by their columns' positions, except for columns that the file has. Those
+   * are compared from now on, by {@link #check}.
+   */
   public Map<Integer, Constant> constants(Field row, IntPredicate inFile) {
     Map<Integer, Constant> constants = new TreeMap<>();
     for (Folder folder : folders()) {
       int at = columnOf(row, folder);
       String text = folder.value();
       Field field = row.children[at];
-      if (inFile.test(at) || text == null || (text.isEmpty() && field.kind != Kind.STRING)) {
+      if (inFile.test(at)) {
+        ByteBuffer value =
+            text == null || (field.kind != Kind.STRING && Spelling.isNull(text))
+                ? null
+                : encode(row, field, folder, text, false).view();
+        repeated.put(at, new Repeated(folder, value));
+        continue;
+      } else if (text == null || (text.isEmpty() && field.kind != Kind.STRING)) {
         continue;
       }
       Constant outer =
-          constants.put(at, new Constant(field, text, encode(row, field, folder, text)));
+          constants.put(
+              at, new Constant(field, text, encode(row, field, folder, text, options.inferred())));
       if (outer != null && !outer.text().equals(text)) {
         throw refusal(folder, "two folders give it a value");
       }
     }
     return constants;
+  }
+
+  @Override
+  public boolean isNeeded() {
+    return !repeated.isEmpty();
+  }
+
+  /** Refuses a row whose own value differs from its folder's, since either could be meant. */
+  @Override
+  public void check(Field row, ByteBuffer encoded) {
+    int at = encoded.position() + RowBytes.bitmapBytes(row.children.length);
+    for (int column = 0; column <= repeated.lastKey(); column++) {
+      boolean present = RowBytes.bit(encoded, encoded.position(), column);
+      int end = present ? RowBytes.skip(row.children[column], encoded, at) : at;
+      if (repeated.get(column) instanceof Repeated(Folder folder, ByteBuffer value)
+          && !(present
+              ? encoded.slice(at, end - at).equals(value)
+              : Spelling.isNull(requireNonNullElse(folder.value(), "")))) {
+        throw new FirthException(
+            ErrorCode.INVALID,
+            "Column '%s' of %s has another value in the file than in its folder's name. To take the file's, give --ignore-folder-columns"
+                .formatted(folder.name(), uri));
+      }
+      at = end;
+    }
   }
 
   /** Adds the way out to the refusal of a column that the table lacks. */
@@ -140,7 +190,7 @@ public final class FileColumns {
         : refusal;
   }
 
-  private Bytes encode(Field row, Field field, Folder folder, String text) {
+  private Bytes encode(Field row, Field field, Folder folder, String text, boolean inferred) {
     if (field.children.length > 0) {
       throw refusal(folder, "a folder's name cannot fill a nested column");
     }
@@ -148,14 +198,27 @@ public final class FileColumns {
     try {
       TextValues.write(field, text, encoded);
       new RowChecker(row, encoded.view()).value(field, 0);
-      if (options.inferred()) {
-        Lossless.check(field, text, text);
+      if (inferred) {
+        requireUnchanged(field, folder, text);
       } else {
         Lossless.checkChosen(field, text.toCharArray(), 0, text.length());
       }
       return encoded;
     } catch (BadValue bad) {
       throw refusal(folder, String.valueOf(bad.getMessage()));
+    }
+  }
+
+  private void requireUnchanged(Field field, Folder folder, String text) {
+    String meant =
+        CALENDAR.matcher(folder.name()).matches() ? text.replaceFirst("^0(?=\\d$)", "") : text;
+    try {
+      Lossless.check(field, meant, meant);
+    } catch (BadValue bad) {
+      throw refusal(
+          folder,
+          "%s. The type was inferred: to accept it, unset the table's %s"
+              .formatted(bad.getMessage(), ImportTables.INFERRED_PROPERTY));
     }
   }
 
@@ -167,9 +230,21 @@ public final class FileColumns {
   }
 
   /** A plus sign, and a percent sign that starts no escape, stand for themselves. */
-  private static String unescape(String text) {
-    return ESCAPES
-        .matcher(text)
-        .replaceAll(run -> Matcher.quoteReplacement(URLDecoder.decode(run.group(), UTF_8)));
+  private String unescape(String text) {
+    return ESCAPES.matcher(text).replaceAll(run -> Matcher.quoteReplacement(decode(run.group())));
+  }
+
+  private String decode(String escapes) {
+    try {
+      return UTF_8
+          .newDecoder()
+          .decode(ByteBuffer.wrap(HexFormat.of().withPrefix("%").parseHex(escapes)))
+          .toString();
+    } catch (CharacterCodingException _) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "In the path of %s, %s is not UTF-8. Rename the folder, or give --ignore-folder-columns"
+              .formatted(uri, escapes));
+    }
   }
 }

@@ -27,7 +27,10 @@ final class RejectedLines {
     return rejected.isEmpty();
   }
 
-  /** Throws the problem if the limit has been reached. Rows must come in the text's order. */
+  /**
+   * Throws the problem if an option settles it, or at the limit. Rows must come in the text's
+   * order.
+   */
   void add(BadLine bad, long lastLine) {
     add(new Rejected(bad, lastLine, null));
   }
@@ -38,7 +41,7 @@ final class RejectedLines {
   }
 
   private void add(Rejected row) {
-    if (!sink.admit()) {
+    if (Spelling.asksForOption(row.bad().problem()) || !sink.admit()) {
       throw row.bad();
     }
     rejected.add(row);

@@ -12,8 +12,10 @@ import dev.firth.rows.format.BadValue;
 import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -32,6 +34,8 @@ final class Spelling {
   private static final Set<String> NULL_WORDS =
       Set.of("", "NULL", "null", "Null", "NA", "N/A", "n/a", "#N/A", "\\N", "None", "NaT");
 
+  private static final String ASK_MARK = "Say which with --decimal-mark point or comma";
+  private static final String ASK_ORDER = "Say which with --date-order dmy or mdy";
   private static final Pattern YEAR_FIRST = Pattern.compile("\\d{4}");
 
   /** The values at the head of a file. */
@@ -40,26 +44,30 @@ final class Spelling {
     Stream<String> values(Predicate<Type> ofColumns);
   }
 
-  private final Supplier<Optional<DateOrder>> order;
+  private final Sample sample;
+
+  /** By the mark between day and month. A file may well have 15.01.2024 beside 1/15/2024. */
+  private final Map<Character, Optional<DateOrder>> orders = new HashMap<>();
+
   private final Supplier<Optional<DecimalMark>> settledMark;
   private final Supplier<Optional<DecimalMark>> mark;
 
   /** Whether the file's commas may be those of lists, which say nothing about a bare 1.500. */
   private final Supplier<Boolean> doubtsCommas;
 
-  private final ReadOptions.@Nullable Nanos nanos;
+  private final ReadOptions options;
 
   /** Semicolons between cells come with decimal commas. JSON has no delimiter. */
   Spelling(ReadOptions options, Sample sample, @Nullable Character delimiter) {
     boolean semicolons = Objects.equals(delimiter, ';');
-    nanos = options.nanos();
+    this.options = options;
     doubtsCommas =
         once(
             () ->
                 options.decimalMark() == null
                     && (Objects.equals(delimiter, ',') || (options.inferred() && delimiter != null))
                     && sample.values(Spelling::isNumber).noneMatch(DecimalCommas::isUnmistakable));
-    order = once(() -> Optional.ofNullable(options.dateOrder()).or(() -> orderIn(sample)));
+    this.sample = sample;
     settledMark = once(() -> Optional.ofNullable(options.decimalMark()).or(() -> markIn(sample)));
     mark = once(() -> settledMark.get().or(() -> assumedMark(sample, semicolons)));
   }
@@ -67,6 +75,12 @@ final class Spelling {
   /** Whether the text, in a column that is not of strings, is a way to write "no value". */
   static boolean isNull(String text) {
     return NULL_WORDS.contains(text.strip());
+  }
+
+  /** Whether a refusal asks how the whole file is to be read, so that its row is no bad row. */
+  static boolean asksForOption(BadValue refusal) {
+    return Stream.of(ASK_MARK, ASK_ORDER, ReadOptions.Nanos.ADVICE)
+        .anyMatch(refusal.getMessage()::endsWith);
   }
 
   static boolean isNumber(Type type) {
@@ -81,16 +95,21 @@ final class Spelling {
     return mark.get().orElse(null);
   }
 
-  /** The order of the file's days and months, if anything settles it. */
-  Optional<DateOrder> order() {
-    return order.get();
+  /** The order of day and month in the file's dates that have this mark, if anything settles it. */
+  Optional<DateOrder> order(char separator) {
+    return orders.computeIfAbsent(
+        separator, key -> Optional.ofNullable(options.dateOrder()).or(() -> orderIn(key)));
   }
 
-  private static Optional<DateOrder> orderIn(Sample sample) {
+  private static char separatorOf(String date) {
+    return (char) date.chars().filter(c -> !Character.isDigit(c)).findFirst().orElse(0);
+  }
+
+  private Optional<DateOrder> orderIn(char separator) {
     return sample
         .values(Spelling::isDated)
         .map(String::strip)
-        .filter(text -> !YEAR_FIRST.matcher(text).lookingAt())
+        .filter(text -> separatorOf(text) == separator && !YEAR_FIRST.matcher(text).lookingAt())
         .flatMap(text -> only(Moment.read(text, DMY), DMY, Moment.read(text, MDY), MDY))
         .findFirst();
   }
@@ -126,7 +145,7 @@ final class Spelling {
   /** The standard form of a value. What cannot be read is left as it is, to be refused as it is. */
   String standard(Type type, String column, String cell) {
     String text = cell.strip();
-    if (nanos == ReadOptions.Nanos.LONG && type.typeId() == Type.TypeID.LONG) {
+    if (options.nanos() == ReadOptions.Nanos.LONG && type.typeId() == Type.TypeID.LONG) {
       Moment moment = moment(column, text);
       if (moment != null) {
         return epochNanos(column, text, moment);
@@ -174,7 +193,13 @@ final class Spelling {
     }
     String meant = choose(known, POINT, point, comma);
     if (meant == null && (point != null || comma != null)) {
-      throw unclear(column, text, known, point, comma, "--decimal-mark point or comma");
+      throw unclear(
+          column,
+          text,
+          known,
+          point,
+          comma,
+          options.decimalMark() == null ? ASK_MARK : "See --decimal-mark");
     }
     return requireNonNullElse(meant, text);
   }
@@ -183,16 +208,23 @@ final class Spelling {
     Moment dayFirst = Moment.read(text, DMY);
     Moment monthFirst = Moment.read(text, MDY);
     // Most dates start with their year, and need no look at the sample.
-    DateOrder known = Objects.equals(dayFirst, monthFirst) ? null : order.get().orElse(null);
+    DateOrder known =
+        Objects.equals(dayFirst, monthFirst) ? null : order(separatorOf(text)).orElse(null);
     Moment meant = choose(known, DMY, dayFirst, monthFirst);
     if (meant == null && (dayFirst != null || monthFirst != null)) {
-      throw unclear(column, text, known, iso(dayFirst), iso(monthFirst), "--date-order dmy or mdy");
+      throw unclear(
+          column,
+          text,
+          known,
+          iso(dayFirst),
+          iso(monthFirst),
+          options.dateOrder() == null ? ASK_ORDER : "See --date-order");
     }
     return meant;
   }
 
   private LocalTime micros(String column, String text, LocalTime time) {
-    if (Moment.hasNanos(time) && nanos != ReadOptions.Nanos.TRUNCATE) {
+    if (Moment.hasNanos(time) && options.nanos() != ReadOptions.Nanos.TRUNCATE) {
       throw new BadValue(
           column, "'%s' is finer than a microsecond. %s".formatted(text, ReadOptions.Nanos.ADVICE));
     }
@@ -224,14 +256,13 @@ final class Spelling {
       @Nullable Enum<?> known,
       @Nullable String one,
       @Nullable String other,
-      String option) {
+      String advice) {
     String problem =
         known == null
             ? "could be %s or %s".formatted(one, other)
             : "is not spelled like the file's other values (%s)"
                 .formatted(known.name().toLowerCase(Locale.ROOT));
-    return new BadValue(
-        column, "'%s' %s. Say which with %s".formatted(BadValue.shorten(text), problem, option));
+    return new BadValue(column, "'%s' %s. %s".formatted(BadValue.shorten(text), problem, advice));
   }
 
   private static <C> Stream<C> only(

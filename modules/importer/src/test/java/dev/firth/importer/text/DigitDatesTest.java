@@ -29,7 +29,7 @@ class DigitDatesTest {
   @CsvSource({"date,DMY", "timestamp,MDY", "timestamptz,DMY"})
   void whatItTakesIsEncodedAsByTheGeneralRules(String type, DateOrder order) {
     Field field = field(type);
-    DigitDates dates = new DigitDates(() -> Optional.of(order));
+    DigitDates dates = new DigitDates(_ -> Optional.of(order));
     int taken = 0;
     for (int i = 0; i < 100_000; i++) {
       String text = drawn();
@@ -48,7 +48,7 @@ class DigitDatesTest {
   @Test
   void itDoesNotGuessTheOrder() {
     char[] text = "01/02/2027".toCharArray();
-    DigitDates dates = new DigitDates(Optional::empty);
+    DigitDates dates = new DigitDates(_ -> Optional.empty());
     assertThat(dates.write(field("date"), text, 0, text.length, new Bytes(8))).isFalse();
   }
 
