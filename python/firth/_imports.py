@@ -220,7 +220,7 @@ class BulkImport:
 
         With `expected_rows`, files that have any other number are refused, and the part stays
         missing. Take it from the source, so that an input which ends early cannot pass for whole.
-        Without `check_pages`, you vouch that the pages can be decoded and no bounds hide a NaN.
+        Without `check_pages`, you vouch that the pages are sound and their statistics true.
         It waits for as long as nodes are at work on the files.
 
         `bad_rows` are those that the files leave out. The commit needs `amend` to allow them.

@@ -41,7 +41,7 @@ public final class PartReport {
 
   /**
    * Spares the node from reading the files whole. The worker vouches that every page can be
-   * decoded, and that no bounds of floats leave out a NaN.
+   * decoded, and that the footers' statistics are true and hide no NaN.
    */
   public PartReport withoutPageCheck() {
     return with("check_pages", false);

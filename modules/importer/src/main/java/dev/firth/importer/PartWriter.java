@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SingleValueParser;
@@ -105,20 +106,27 @@ final class PartWriter implements AutoCloseable {
     Field row = Field.row(spec.schema().columns(), spec);
     slice.notes(row).forEach(readers.notes());
     StandardFile file = new StandardFile(slice, row);
-    if (!file.fits(spec)) {
+    if (!file.mayFit(spec) || !copy(file, slice.bytes())) {
       convert(slice.bytes(), 2 * slice.bytes(), feed -> readers.readParquet(slice, feed));
-    } else {
-      try (var _ =
-          memory.reserve((file.convertsColumns() ? CONVERSION_COPIES : 1) * slice.bytes())) {
-        Parallel.compute(file, this::upload);
-      }
     }
   }
 
-  private void upload(StandardFile file) throws IOException {
-    try (CopiedFile copy = file.write(forPages)) {
-      upload(copy.bytes(), Map.of());
+  /** Tells whether the file fitted the table, and so was uploaded. */
+  private boolean copy(StandardFile file, long bytes) throws IOException {
+    AtomicBoolean uploaded = new AtomicBoolean();
+    try (var _ = memory.reserve((file.convertsColumns() ? CONVERSION_COPIES : 1) * bytes)) {
+      Parallel.compute(
+          file,
+          _ -> {
+            try (CopiedFile copy = file.writeIfFits(spec, forPages).orElse(null)) {
+              if (copy != null) {
+                upload(copy.bytes(), Map.of());
+                uploaded.set(true);
+              }
+            }
+          });
     }
+    return uploaded.get();
   }
 
   private void convert(long inputBytes, long heldBytes, Parallel.Action<RowFeed> reader)

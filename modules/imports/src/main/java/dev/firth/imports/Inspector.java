@@ -3,10 +3,11 @@ package dev.firth.imports;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.firth.imports.footer.ChunkClaim;
 import dev.firth.imports.footer.FileCheck;
 import dev.firth.imports.footer.Footers;
 import dev.firth.imports.footer.Misfit;
-import dev.firth.imports.footer.PageCheck;
+import dev.firth.imports.pages.PageReads;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.HeapBudget;
@@ -19,6 +20,7 @@ import dev.firth.wire.FirthException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
@@ -37,8 +39,6 @@ final class Inspector {
   /** A parsed footer takes up to this many times its bytes, until its pages have been checked. */
   private static final int PARSED_BYTES_PER_BYTE = 32;
 
-  private static final long CHUNK_BYTES_AT_ONCE = 32 << 20;
-
   /**
    * A column's statistics in a manifest entry, which are packed, take about this much of the heap.
    */
@@ -51,18 +51,13 @@ final class Inspector {
   private final Storage storage;
   private final Gate reads = new Gate(FILES_AT_ONCE);
   private final Gate parsedFooters;
-  private final Gate chunkReads = new Gate(CHUNK_BYTES_AT_ONCE);
-
-  /** Between its reads a file holds a dictionary, so only a few large ones are begun at once. */
-  private final Gate openFiles = new Gate(CHUNK_BYTES_AT_ONCE);
-
-  private final long heapBytes;
+  private final PageReads pages;
   private final long maxColumns;
   private final HeapBudget.Claim entries;
   private long heldColumns;
 
   Inspector(Loop loop, Storage storage, long heapBytes) {
-    this.heapBytes = heapBytes;
+    this.pages = new PageReads(loop, MemoryUse.IMPORT_CHECKS, heapBytes);
     this.maxColumns = MemoryUse.IMPORT_ENTRIES.limit(heapBytes) / COLUMN_BYTES;
     this.parsedFooters = new Gate(MemoryUse.IMPORT_CHECKS.limit(heapBytes));
     this.entries = loop.heap().open(MemoryUse.IMPORT_ENTRIES);
@@ -73,7 +68,7 @@ final class Inspector {
   /**
    * Gives the entries of a report's files to {@code use}, and holds their room until that has
    * ended. Fails at the first that does not fit, and reads no more. Of a file that has been copied,
-   * it reads only the footer.
+   * it reads only the footer, and the times for which that has no bounds.
    */
   <T> CompletableFuture<T> inspect(
       Report report,
@@ -163,9 +158,12 @@ final class Inspector {
                                       : loop.compute(() -> judge.apply(tail)))
                           .thenCompose(
                               entry ->
-                                  kept.find(file, first.etag()).isPresent()
-                                      ? completedFuture(checked(entry, first.etag()))
-                                      : checkPages(key, first.etag(), entry, report)));
+                                  checkPages(
+                                      key,
+                                      first.etag(),
+                                      entry,
+                                      report,
+                                      kept.find(file, first.etag()).isPresent())));
             });
   }
 
@@ -174,51 +172,19 @@ final class Inspector {
         bytes, () -> loop.heap().runWhenRoom(loop, MemoryUse.IMPORT_CHECKS, bytes, work));
   }
 
-  /** One window of a file is read at a time, so that a false claim ends the reading. */
   private CompletableFuture<Checked> checkPages(
-      String key, String etag, FileCheck.Entry entry, Report report) {
-    PageCheck check =
-        new PageCheck(
-            entry.claims().stream()
-                .filter(claim -> report.checksPages() || !claim.partitions().isEmpty())
-                .toList(),
-            heapBytes);
-    return (check.isDone()
-            ? Futures.done()
-            : openFiles.run(
-                check.length(),
-                () ->
-                    loop.heap()
-                        .count(
-                            MemoryUse.IMPORT_CHECKS,
-                            2L * check.length(),
-                            readOn(key, etag, check))))
-        .thenApply(_ -> checked(entry, etag));
-  }
-
-  private static Checked checked(FileCheck.Entry entry, String etag) {
-    return new Checked(entry.file(), entry.byName(), etag);
-  }
-
-  private CompletableFuture<Void> readOn(String key, String etag, PageCheck check) {
-    if (check.isDone()) {
-      return Futures.done();
-    }
-    int length = check.length();
-    return chunkReads
-        .run(
-            length,
-            () ->
-                read(key, check.offset(), length)
-                    .thenApply(blob -> unchanged(blob, etag))
-                    .thenCompose(
-                        blob ->
-                            loop.background(
-                                () -> {
-                                  check.accept(blob.bytes());
-                                  return null;
-                                })))
-        .thenCompose(_ -> readOn(key, etag, check));
+      String key, String etag, FileCheck.Entry entry, Report report, boolean checkedBefore) {
+    Predicate<ChunkClaim> toCheck =
+        claim -> !checkedBefore && (report.checksPages() || claim.decidesPartition());
+    // Retention needs bounds of times, even from a worker that vouches for its pages.
+    Predicate<ChunkClaim> toMeasure = ChunkClaim::lacksBoundsOfTimes;
+    return pages
+        .visit(
+            (offset, length) ->
+                read(key, offset, length).thenApply(blob -> unchanged(blob, etag).bytes()),
+            entry.claims().stream().filter(toCheck.or(toMeasure)).toList())
+        .thenCompose(
+            _ -> loop.compute(() -> new Checked(entry.file().get(), entry.byName(), etag)));
   }
 
   private CompletableFuture<Blob> reread(String key, int needed, Blob first) {

@@ -7,6 +7,7 @@ import com.sun.management.ThreadMXBean;
 import dev.firth.imports.footer.Misfit;
 import dev.firth.imports.pages.ChunkDecoder;
 import dev.firth.imports.pages.ChunkReader;
+import dev.firth.imports.pages.ChunkStatistics;
 import dev.firth.imports.pages.Pages;
 import dev.firth.imports.pages.ValueCheck;
 import io.netty.buffer.Unpooled;
@@ -85,14 +86,9 @@ class DamagedCountsTest {
             new ColumnMetaData().setCodec(CompressionCodec.UNCOMPRESSED),
             new Pages(List.of(new Pages.Page(header, 0, 0))),
             page.length);
-    new ChunkDecoder(
-            "v",
-            new SchemaElement("v").setType(Type.BYTE_ARRAY),
-            1,
-            0,
-            ValueCheck.of(Types.StringType.get()),
-            List.of(),
-            null)
-        .requireDecodable(pages, ROWS);
+    SchemaElement leaf = new SchemaElement("v").setType(Type.BYTE_ARRAY);
+    ChunkDecoder decoder =
+        new ChunkDecoder("v", leaf, 1, 0, ValueCheck.of(Types.StringType.get()), List.of(), null);
+    decoder.endChunk(decoder.measure(pages, new ChunkStatistics(leaf, 1, 0)), ROWS);
   }
 }

@@ -3,18 +3,17 @@ package dev.firth.importer.parquet;
 import static org.apache.parquet.format.FieldRepetitionType.REQUIRED;
 
 import dev.firth.importer.text.FileColumns;
+import dev.firth.imports.standard.ChunkWriter;
+import dev.firth.imports.standard.LeafTypes;
+import dev.firth.imports.standard.StandardChunk;
+import dev.firth.imports.standard.StandardColumn;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.apache.parquet.column.ColumnWriteStore;
-import org.apache.parquet.column.ColumnWriter;
-import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.io.api.Binary;
-import org.apache.parquet.schema.MessageType;
-import org.apache.parquet.schema.PrimitiveType;
 
 /** A column that a file lacks, and that has one value in all its rows. */
 final class ConstantChunk {
@@ -34,51 +33,27 @@ final class ConstantChunk {
     return element;
   }
 
-  /** The chunk of a row group, and what a footer says of it. */
-  record Written(ChunkWriter pages, ColumnMetaData metadata) {}
-
-  Written write(long rows, StandardChunks chunks) {
-    PrimitiveType type = ChunkConverter.ordered(element, field.type);
-    ChunkWriter chunk = new ChunkWriter(type);
-    MessageType schema = new MessageType("table", type);
-    try (ColumnWriteStore store =
-        ChunkConverter.PROPERTIES.newColumnWriteStore(schema, _ -> chunk)) {
-      Runnable put = writer(store.getColumnWriter(schema.getColumns().getFirst()));
-      for (long row = 0; row < rows; row++) {
-        put.run();
-        store.endRecord();
-      }
-      store.flush();
+  /** The chunk of a row group. */
+  StandardChunk write(long rows) {
+    var place = new StandardColumn.Place(List.of(field.name), 0, 0);
+    ChunkWriter chunk =
+        new ChunkWriter(new StandardColumn(field.name, element, field.type, element, place));
+    Object stored = stored();
+    for (long row = 0; row < rows; row++) {
+      chunk.write(stored, 0, 0);
     }
-    long bytes = chunk.bytes().stream().mapToLong(ByteBuffer::remaining).sum();
-    ColumnMetaData metadata =
-        new ColumnMetaData(
-            element.getType(),
-            List.of(),
-            List.of(field.name),
-            ChunkWriter.CODEC,
-            rows,
-            0,
-            bytes,
-            0);
-    chunk.describe(metadata);
-    chunks.dropMisleadingBounds(field.type, metadata);
-    StandardChunks.hideDictionaryOfUuids(field.type, metadata);
-    return new Written(chunk, metadata);
+    return chunk.finish();
   }
 
   /** The value is in the row format, in which numbers are little-endian. */
-  private Runnable writer(ColumnWriter to) {
+  private Object stored() {
     return switch (element.getType()) {
-      case BOOLEAN -> () -> to.write(value.get(0) != 0, 0, 0);
-      case INT32 -> () -> to.write(value.getInt(0), 0, 0);
-      case INT64 -> () -> to.write(value.getLong(0), 0, 0);
-      case FLOAT -> () -> to.write(value.getFloat(0), 0, 0);
-      case DOUBLE -> () -> to.write(value.getDouble(0), 0, 0);
-      default -> {
-        Binary bytes = Binary.fromConstantByteArray(bytes());
-        yield () -> to.write(bytes, 0, 0);
-      }
+      case BOOLEAN -> value.get(0) != 0;
+      case INT32 -> value.getInt(0);
+      case INT64 -> value.getLong(0);
+      case FLOAT -> value.getFloat(0);
+      case DOUBLE -> value.getDouble(0);
+      default -> Binary.fromConstantByteArray(bytes());
     };
   }
 

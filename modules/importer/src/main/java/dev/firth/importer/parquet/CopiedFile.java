@@ -48,10 +48,6 @@ public final class CopiedFile implements AutoCloseable {
     return input;
   }
 
-  long length() {
-    return length;
-  }
-
   void append(List<ByteBuffer> more) {
     pieces.addAll(more);
     length += more.stream().mapToLong(ByteBuffer::remaining).sum();

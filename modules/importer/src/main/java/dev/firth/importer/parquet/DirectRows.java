@@ -10,6 +10,7 @@ import dev.firth.imports.pages.ChunkDecoder;
 import dev.firth.imports.pages.ChunkReader;
 import dev.firth.imports.pages.PageCursor;
 import dev.firth.imports.pages.Pages;
+import dev.firth.imports.standard.SchemaTree;
 import dev.firth.rows.TextRows;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
@@ -58,7 +59,7 @@ final class DirectRows implements TextRows.Encoder<IOException> {
     }
     StandardFile.Written written = standard.writeUnchecked(forPages);
     try (CopiedFile file = written.file()) {
-      for (RowGroup group : written.groups()) {
+      for (RowGroup group : written.footer().getRow_groups()) {
         DirectRows rows = new DirectRows(file.bytes(), group, schema, feed.row());
         for (long left = group.getNum_rows(); left > 0; left--) {
           feed.add(rows);

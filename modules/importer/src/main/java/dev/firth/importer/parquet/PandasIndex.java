@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.firth.imports.footer.Misfit;
 import dev.firth.imports.footer.StoredArrowSchema;
+import dev.firth.imports.standard.SchemaTree;
 import dev.firth.runtime.Json;
 import java.util.List;
 import org.apache.parquet.format.FileMetaData;

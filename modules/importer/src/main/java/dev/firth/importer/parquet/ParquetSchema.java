@@ -5,6 +5,8 @@ import dev.firth.importer.input.Inputs;
 import dev.firth.importer.schema.Widening;
 import dev.firth.importer.text.FileColumns;
 import dev.firth.imports.footer.Misfit;
+import dev.firth.imports.standard.LeafTypes;
+import dev.firth.imports.standard.SchemaTree;
 import java.io.IOException;
 import java.util.List;
 import org.apache.iceberg.types.Type;

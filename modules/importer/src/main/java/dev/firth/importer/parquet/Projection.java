@@ -1,6 +1,7 @@
 package dev.firth.importer.parquet;
 
 import dev.firth.imports.footer.Misfit;
+import dev.firth.imports.standard.SchemaTree;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,32 +1,69 @@
 package dev.firth.importer.parquet;
 
-import dev.firth.importer.parquet.StandardSchema.Column;
-import dev.firth.imports.footer.BoundsOrder;
+import dev.firth.importer.MemoryBudget;
+import dev.firth.importer.text.ReadOptions;
 import dev.firth.imports.footer.ChunkCheck;
-import dev.firth.imports.footer.Footers;
 import dev.firth.imports.footer.Misfit;
-import dev.firth.imports.footer.ParquetTypes;
+import dev.firth.imports.footer.OldCalendar;
+import dev.firth.imports.pages.ChunkDecoder;
+import dev.firth.imports.pages.ChunkReader;
+import dev.firth.imports.pages.ChunkStatistics;
+import dev.firth.imports.pages.MapKeyCheck;
+import dev.firth.imports.pages.Pages;
+import dev.firth.imports.standard.ChunkWriter;
+import dev.firth.imports.standard.Conversions;
+import dev.firth.imports.standard.StandardChunk;
+import dev.firth.imports.standard.StandardColumn;
+import dev.firth.imports.standard.StandardSchema;
+import dev.firth.rows.format.BadValue;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import org.apache.iceberg.types.Type;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.ObjLongConsumer;
+import java.util.function.ToLongFunction;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Statistics;
 
-/** Decides which of a file's chunks are converted, and what the new footer says about each. */
+/** Copies those of a file's chunks that every engine is known to read, and converts the others. */
 final class StandardChunks {
-  private final FileMetaData source;
-  private final List<Column> columns;
-  private final ChunkCheck check;
+  /** Writers aim for 1 MB. A node must be able to decode a page, to erase rows from it. */
+  private static final int MAX_COPIED_PAGE_BYTES = 16 << 20;
 
-  StandardChunks(FileMetaData source, List<Column> columns) {
+  /** A page is held several times over while it is converted. */
+  private static final int MAX_CONVERTED_PAGE_BYTES = 256 << 20;
+
+  private static final Set<Encoding> COPIED =
+      EnumSet.of(Encoding.PLAIN, Encoding.PLAIN_DICTIONARY, Encoding.RLE_DICTIONARY);
+
+  private final ParquetSlice slice;
+  private final FileMetaData source;
+  private final StandardSchema schema;
+  private final List<StandardColumn> columns;
+  private final ChunkCheck check;
+  private final OldCalendar calendar;
+
+  /** A chunk of the input, whose pages lie in {@code bytes}. */
+  private record Input(
+      StandardColumn column, ColumnMetaData chunk, ByteBuf bytes, Pages pages, long rows) {}
+
+  StandardChunks(ParquetSlice slice, FileMetaData source, StandardSchema schema) {
+    this.slice = slice;
     this.source = source;
-    this.columns = columns;
+    this.schema = schema;
+    this.columns = schema.columns();
     this.check = new ChunkCheck(source);
+    this.calendar = new OldCalendar(source);
     for (RowGroup group : source.getRow_groups()) {
       boolean same = !columns.isEmpty() && group.getColumnsSize() == columns.size();
       for (int leaf = 0; same && leaf < columns.size(); leaf++) {
@@ -43,89 +80,148 @@ final class StandardChunks {
     }
   }
 
-  boolean mustConvert(RowGroup group, int leaf) {
-    Column column = columns.get(leaf);
-    return !Conversions.isNeedless(column.source(), column.type())
-        || check.faultOfPages(column.source(), chunk(group, leaf)) != null;
+  /** Whether the footer already shows that a chunk will be converted. */
+  boolean plansToConvert(RowGroup group, int leaf) {
+    StandardColumn column = columns.get(leaf);
+    ColumnMetaData chunk = chunk(group, leaf);
+    return !column.keepsValues()
+        || check.faultOfPages(column.source(), chunk) != null
+        || chunk.getEncodings().stream()
+            .anyMatch(e -> !COPIED.contains(e) && e != Encoding.RLE && e != Encoding.BIT_PACKED);
   }
 
-  /** A chunk's metadata, as far as it is known before its pages are read. */
-  ColumnMetaData planned(RowGroup group, int leaf) {
-    Column column = columns.get(leaf);
-    ColumnMetaData from = chunk(group, leaf);
-    boolean converted = mustConvert(group, leaf);
-    ColumnMetaData to =
-        new ColumnMetaData(
-                column.stored().getType(),
-                converted ? List.of(Encoding.PLAIN) : from.getEncodings(),
-                column.place().path(),
-                converted ? ChunkWriter.CODEC : from.getCodec(),
-                from.getNum_values(),
-                from.getTotal_uncompressed_size(),
-                from.getTotal_compressed_size(),
-                Footers.start(from))
-            .setEncoding_stats(converted ? null : from.getEncoding_stats());
-    if (from.isSetSize_statistics()) {
-      to.setSize_statistics(from.getSize_statistics().deepCopy());
-      if (converted) {
-        to.getSize_statistics().unsetUnencoded_byte_array_data_bytes();
-      }
+  /** A chunk without pages, which is what the input's footer promises. It is never written. */
+  StandardChunk planned(RowGroup group, int leaf) {
+    StandardColumn column = columns.get(leaf);
+    ColumnMetaData planned =
+        chunk(group, leaf)
+            .deepCopy()
+            .setType(column.stored().getType())
+            .setCodec(ChunkWriter.CODEC)
+            .setEncodings(List.of(Encoding.PLAIN))
+            .setEncoding_stats(null);
+    if (planned.isSetStatistics()
+        && (!column.keepsValues() || column.type() instanceof Types.UUIDType)) {
+      planned.setStatistics(
+          new Statistics().setNull_count(planned.getStatistics().getNull_count()));
     }
-    Statistics given = from.getStatistics();
-    // Bounds stay only beside a count of nulls, since a reader might take a missing count for 0.
-    if (given != null && given.isSetNull_count() && given.getNull_count() >= 0) {
-      to.setStatistics(given.deepCopy());
-      // These two are in signed order whatever the type.
-      to.getStatistics().unsetMin();
-      to.getStatistics().unsetMax();
-      boolean ordered =
-          hasOrder(column) && BoundsOrder.isOfType(source, leaf, column.source(), from);
-      if (converted || !ordered || !given.isSetMin_value() || !given.isSetMax_value()) {
-        dropBounds(to);
-      }
-      dropMisleadingBounds(column.type(), to);
-    }
-    return to;
+    return new StandardChunk(planned, List.of(), 0);
   }
 
   /**
-   * Engines skip a row group by its bounds. Those of floats leave NaN out, and Iceberg's Java
-   * reader takes those of UUIDs in another order than Parquet.
+   * The chunks of a row group, which lies in {@code bytes}.
+   *
+   * @param rowsBefore the number of the file's rows before it, for a message
+   * @param measures false if the caller decodes the pages itself, and needs no statistics
    */
-  void dropMisleadingBounds(Type type, ColumnMetaData chunk) {
-    boolean misleading =
-        switch (type.typeId()) {
-          case FLOAT, DOUBLE -> !BoundsOrder.coversNan(source);
-          case UUID -> true;
-          default -> false;
+  List<StandardChunk> write(
+      RowGroup group, ByteBuf bytes, long rowsBefore, MemoryBudget forPages, boolean measures)
+      throws IOException {
+    List<StandardChunk> chunks = new ArrayList<>();
+    List<List<MapKeyCheck>> keysOfLeaves = MapKeyCheck.ofLeaves(schema.elements());
+    for (int leaf = 0; leaf < columns.size(); leaf++) {
+      StandardColumn column = columns.get(leaf);
+      ColumnMetaData chunk = chunk(group, leaf);
+      Pages pages = Pages.at(bytes, slice.offsetOf(chunk), chunk.getNum_values(), column.name());
+      Input input = new Input(column, chunk, bytes, pages, group.getNum_rows());
+      chunks.add(write(input, keysOfLeaves.get(leaf), rowsBefore, forPages, measures));
+    }
+    return chunks;
+  }
+
+  private StandardChunk write(
+      Input input, List<MapKeyCheck> keys, long rowsBefore, MemoryBudget forPages, boolean measures)
+      throws IOException {
+    StandardColumn column = input.column;
+    if (!column.keepsValues()
+        || !ChunkCheck.isReadable(input.chunk.getCodec())
+        || (measures && !looksSafe(input.pages, forPages))) {
+      return convert(input, keys, rowsBefore, forPages);
+    }
+    ChunkStatistics found = column.newStatistics();
+    boolean decodes = measures || calendar.appliesTo(column.source());
+    if (decodes) {
+      ChunkDecoder decoder = column.decoder(keys, source.getCreated_by());
+      decode(input, decoder, forPages, pages -> decoder.measure(pages.reusingPages(), found));
+    }
+    StandardChunk copy =
+        StandardChunk.of(column, input.chunk.getCodec(), input.bytes, input.pages, found);
+    return found.flaw() == null && check.faultOfPages(column.source(), copy.metadata()) == null
+        ? copy
+        : convert(input, decodes ? List.of() : keys, rowsBefore, forPages);
+  }
+
+  /** Whether the pages' headers show nothing against copying them. */
+  private boolean looksSafe(Pages pages, MemoryBudget forPages) {
+    // The converted pages stay on the heap, of which a slice of this size takes a quarter.
+    boolean canSplit =
+        slice.bytes() <= 2 * forPages.bytes()
+            && pages.meanValueBytes() <= MAX_COPIED_PAGE_BYTES / 2;
+    return !pages.hasEmptyPage()
+        && !(canSplit && pages.largestBytes() > MAX_COPIED_PAGE_BYTES)
+        && pages.encodings().stream().allMatch(some -> COPIED.contains(some.getEncoding()));
+  }
+
+  /** The levels stay, so the other chunks need no change. Refuses a value that would change. */
+  private StandardChunk convert(
+      Input input, List<MapKeyCheck> keys, long rowsBefore, MemoryBudget forPages)
+      throws IOException {
+    StandardColumn column = input.column;
+    if (input.pages.largestBytes() > MAX_CONVERTED_PAGE_BYTES
+        && input.pages.meanValueBytes() > MAX_COPIED_PAGE_BYTES) {
+      throw new Misfit(
+          "it has a page of %d bytes. The limit is %d",
+          input.pages.largestBytes(), MAX_CONVERTED_PAGE_BYTES);
+    }
+    Function<ColumnReader, Object> conversion =
+        Conversions.of(
+            column,
+            calendar.appliesTo(column.source()),
+            slice.columns().options().nanos() == ReadOptions.Nanos.TRUNCATE);
+    ChunkWriter to = new ChunkWriter(column);
+    int present = column.place().definition();
+    ObjLongConsumer<ColumnReader> copy =
+        (from, row) -> {
+          if (row == 0) {
+            throw new Misfit("column '%s' is corrupt: it starts within a row", column.name());
+          }
+          int level = from.getCurrentDefinitionLevel();
+          try {
+            to.write(
+                level == present ? conversion.apply(from) : null,
+                from.getCurrentRepetitionLevel(),
+                level);
+          } catch (Conversions.Inexact e) {
+            String advice = e.isOfNanos() ? ". " + ReadOptions.Nanos.ADVICE : "";
+            throw new BadValue(column.name(), e.getMessage() + advice)
+                .in(slice.file().uri() + ", row " + (rowsBefore + row));
+          }
         };
-    if (misleading) {
-      dropBounds(chunk);
-    }
+    ChunkDecoder decoder = column.decoder(keys, source.getCreated_by());
+    decode(input, decoder, forPages, pages -> decoder.forEach(pages, copy));
+    return to.finish();
   }
 
   /**
-   * Iceberg's Java reader also skips a row group by its dictionary, in that same order, unless the
-   * footer allows for values outside the dictionary.
+   * Gives a reader, which counts their rows, a chunk's pages: in mapped memory if they are over the
+   * budget.
    */
-  static void hideDictionaryOfUuids(Type type, ColumnMetaData chunk) {
-    if (type instanceof Types.UUIDType) {
-      Set<Encoding> encodings = EnumSet.of(Encoding.PLAIN);
-      encodings.addAll(chunk.getEncodings());
-      chunk.setEncodings(List.copyOf(encodings)).unsetEncoding_stats();
+  private static void decode(
+      Input input, ChunkDecoder decoder, MemoryBudget forPages, ToLongFunction<ChunkReader> reader)
+      throws IOException {
+    Pages pages = input.pages;
+    boolean fits = pages.bytesToDecode() <= forPages.bytes();
+    if (!fits && pages.largestBytes() > input.chunk.getTotal_uncompressed_size()) {
+      throw new Misfit("column '%s' is corrupt: a page is larger than its chunk", decoder.name());
     }
-  }
-
-  /** Parquet gives no order to intervals and shapes, whose bytes may have been asked for. */
-  private static boolean hasOrder(Column column) {
-    return switch (column.type().typeId()) {
-      case BINARY, FIXED -> ParquetTypes.of(column.source()).isPresent();
-      default -> true;
-    };
-  }
-
-  private static void dropBounds(ColumnMetaData chunk) {
-    chunk.setStatistics(new Statistics().setNull_count(chunk.getStatistics().getNull_count()));
+    try (var _ = forPages.reserve(Math.min(pages.bytesToDecode(), forPages.bytes()));
+        MappedMemory mapped = new MappedMemory()) {
+      IntFunction<ByteBuffer> memory = fits ? ByteBuffer::allocate : mapped::allocate;
+      decoder.endChunk(
+          reader.applyAsLong(
+              new ChunkReader(input.bytes, input.chunk, pages, Integer.MAX_VALUE, memory)),
+          input.rows);
+    }
   }
 
   private static ColumnMetaData chunk(RowGroup group, int leaf) {

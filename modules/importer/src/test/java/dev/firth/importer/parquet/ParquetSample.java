@@ -15,6 +15,7 @@ import dev.firth.importer.text.FileColumns;
 import dev.firth.importer.text.ReadOptions;
 import dev.firth.imports.footer.FileCheck;
 import dev.firth.imports.footer.Footers;
+import dev.firth.imports.pages.PageWalk;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.format.Field;
 import dev.firth.store.MemoryStore;
@@ -28,6 +29,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.function.UnaryOperator;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -48,7 +52,7 @@ import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 
-/** A file of one row from Parquet's own writer, and what an import makes of it. */
+/** A file from Parquet's own writer, and what an import makes of it. */
 final class ParquetSample {
   private final Inputs inputs = new Inputs(new ObjectStores(_ -> new MemoryStore(() -> 0)));
   private final Path path;
@@ -64,18 +68,35 @@ final class ParquetSample {
 
   ParquetSample(Path folder, String fields, CompressionCodecName codec, Consumer<Group> fill)
       throws IOException {
+    this(
+        folder,
+        fields,
+        1,
+        writer -> writer.withCompressionCodec(codec),
+        (row, _) -> fill.accept(row));
+  }
+
+  ParquetSample(
+      Path folder,
+      String fields,
+      int rows,
+      UnaryOperator<ExampleParquetWriter.Builder> settings,
+      ObjIntConsumer<Group> fill)
+      throws IOException {
     path = Files.createTempFile(folder, "sample", "");
     MessageType schema = MessageTypeParser.parseMessageType("message m {" + fields + "}");
     try (var writer =
-        ExampleParquetWriter.builder(new LocalOutputFile(path))
+        settings
+            .apply(ExampleParquetWriter.builder(new LocalOutputFile(path)))
             .withConf(new PlainParquetConfiguration())
             .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
-            .withCompressionCodec(codec)
             .withType(schema)
             .build()) {
-      Group row = new SimpleGroup(schema);
-      fill.accept(row);
-      writer.write(row);
+      for (int n = 0; n < rows; n++) {
+        Group row = new SimpleGroup(schema);
+        fill.accept(row, n);
+        writer.write(row);
+      }
     }
   }
 
@@ -101,6 +122,25 @@ final class ParquetSample {
 
   Path path() {
     return path;
+  }
+
+  byte[] bytes() throws IOException {
+    return Files.readAllBytes(path);
+  }
+
+  static DataFile checked(byte[] file, String columns) {
+    return checked(file, spec(columns));
+  }
+
+  /** The manifest entry that a node makes of a worker's file, once it has read the pages. */
+  static DataFile checked(byte[] file, PartitionSpec spec) {
+    var entry =
+        FileCheck.entry("s3://b/f", file.length, Footers.parse(file, file.length), spec, Map.of());
+    PageWalk walk = new PageWalk(entry.claims(), 1 << 30);
+    while (!walk.isDone()) {
+      walk.accept(0, file, Long.MAX_VALUE);
+    }
+    return entry.file().get();
   }
 
   String inferred() throws IOException {

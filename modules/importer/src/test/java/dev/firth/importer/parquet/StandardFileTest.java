@@ -234,7 +234,13 @@ final class StandardFileTest {
 
   @Test
   void boundsThatCouldHideARowAreLeftOut() throws IOException {
-    ParquetSample floats = new ParquetSample(folder, "required double v;", row -> row.add(0, 1.5));
+    ParquetSample floats =
+        new ParquetSample(
+            folder,
+            "required double v;",
+            2,
+            writer -> writer,
+            (row, n) -> row.add(0, n == 0 ? 1.5 : Double.NaN));
     assertThat(firstChunk(floats.imported("v double")).getStatistics().isSetMax_value()).isFalse();
     assertThat(firstChunk(number("int32 v", 7).imported("v int")).getStatistics().isSetMax_value())
         .isTrue();
@@ -243,8 +249,8 @@ final class StandardFileTest {
         bytes("fixed_len_byte_array(1) v (DECIMAL(2,0))", (byte) 1)
             .patch(footer -> firstChunk(footer).getStatistics().setMax_value(new byte[] {-1}))
             .patch(footer -> footer.setCreated_by("parquet-cpp version 1.5.1-SNAPSHOT"));
-    assertThat(firstChunk(decimals.imported("v decimal(2, 0)")).getStatistics().isSetMax_value())
-        .isFalse();
+    assertThat(firstChunk(decimals.imported("v decimal(2, 0)")).getStatistics().getMax_value())
+        .containsExactly(1);
   }
 
   private ParquetSample number(String field, long value) throws IOException {

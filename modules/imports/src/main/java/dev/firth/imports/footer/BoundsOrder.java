@@ -4,21 +4,16 @@ import dev.firth.rows.parquet.ParquetFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.Objects;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /** Which of a footer's bounds can be believed. */
-public final class BoundsOrder {
-  /** Arrow's writer before 4.0, which did not compare decimals as numbers. */
-  private static final String OLD_ARROW = "parquet-cpp version";
-
+final class BoundsOrder {
   private BoundsOrder() {}
 
   /**
@@ -27,14 +22,11 @@ public final class BoundsOrder {
    *
    * @param index the leaf's position among the file's leaves
    */
-  public static boolean isOfType(
+  static boolean isOfType(
       FileMetaData footer, int index, SchemaElement leaf, ColumnMetaData chunk) {
     Statistics stats = chunk.getStatistics();
     if (stats != null && Arrays.equals(stats.getMin_value(), stats.getMax_value())) {
       return true;
-    }
-    if (isOldArrowDecimal(footer, leaf)) {
-      return false;
     }
     return index < footer.getColumn_ordersSize()
         ? footer.getColumn_orders().get(index).isSetTYPE_ORDER()
@@ -45,7 +37,7 @@ public final class BoundsOrder {
    * Whether the bounds of floats in this file cover all their values. Most writers leave NaN out of
    * their bounds, and do not count it. Firth's own writer gives no bounds where there is a NaN.
    */
-  public static boolean coversNan(FileMetaData footer) {
+  static boolean coversNan(FileMetaData footer) {
     return ParquetFile.CREATED_BY.equals(footer.getCreated_by());
   }
 
@@ -75,27 +67,12 @@ public final class BoundsOrder {
    * UUIDs as bytes, and Iceberg's Java reader as two signed numbers. Whatever the bounds, a
    * filter's value may have other signs.
    */
-  static boolean misleads(
-      FileMetaData footer,
-      SchemaElement leaf,
-      org.apache.iceberg.types.Type column,
-      ColumnMetaData chunk) {
+  static boolean misleads(org.apache.iceberg.types.Type column, ColumnMetaData chunk) {
     Statistics stats = chunk.getStatistics();
-    byte[] min = stats == null ? null : stats.getMin_value();
-    byte[] max = stats == null ? null : stats.getMax_value();
-    if (min == null || max == null) {
-      return false;
-    }
     return column instanceof Types.UUIDType
-        || (isOldArrowDecimal(footer, leaf) && !Arrays.equals(min, max));
-  }
-
-  private static boolean isOldArrowDecimal(FileMetaData footer, SchemaElement leaf) {
-    LogicalType logical = Annotations.of(leaf);
-    return isBytes(leaf)
-        && logical != null
-        && logical.isSetDECIMAL()
-        && Objects.toString(footer.getCreated_by(), "").startsWith(OLD_ARROW);
+        && stats != null
+        && stats.isSetMin_value()
+        && stats.isSetMax_value();
   }
 
   private static boolean isBytes(SchemaElement leaf) {

@@ -31,9 +31,13 @@ public final class ChunkCheck {
     calendar = new OldCalendar(footer);
   }
 
+  public static boolean isReadable(CompressionCodec codec) {
+    return CODECS.contains(codec);
+  }
+
   /** Why the chunk's pages must be written again, or null if every engine reads them right. */
   public @Nullable String faultOfPages(SchemaElement leaf, ColumnMetaData chunk) {
-    if (!CODECS.contains(chunk.getCodec())) {
+    if (!isReadable(chunk.getCodec())) {
       return "is compressed with %s. Use one of %s".formatted(chunk.getCodec(), CODECS);
     }
     if (leaf.getType() == Type.FIXED_LEN_BYTE_ARRAY) {

@@ -35,7 +35,8 @@ record ColumnSummary(long bytes, long values, @Nullable Long nulls, @Nullable Bo
   record Bounds(Object lower, Object upper, boolean exact) {}
 
   /** The chunks' bounds are used only if they are known to be in the order of the type. */
-  static ColumnSummary of(SchemaMatch.Leaf leaf, boolean ordered, List<ColumnMetaData> chunks) {
+  static ColumnSummary of(
+      PrimitiveType type, boolean neverNull, boolean ordered, List<ColumnMetaData> chunks) {
     boolean counted =
         chunks.stream()
             .allMatch(
@@ -46,14 +47,14 @@ record ColumnSummary(long bytes, long values, @Nullable Long nulls, @Nullable Bo
     Long nulls = null;
     if (counted) {
       nulls = chunks.stream().mapToLong(c -> c.getStatistics().getNull_count()).sum();
-    } else if (leaf.level() == 0) {
+    } else if (neverNull) {
       nulls = 0L;
     }
     return new ColumnSummary(
         chunks.stream().mapToLong(ColumnMetaData::getTotal_compressed_size).sum(),
         chunks.stream().mapToLong(ColumnMetaData::getNum_values).sum(),
         nulls,
-        ordered ? bounds(leaf.field().type().asPrimitiveType(), chunks) : null);
+        ordered ? bounds(type, chunks) : null);
   }
 
   boolean allNull() {

@@ -8,23 +8,17 @@ import dev.firth.imports.pages.ChunkDecoder;
 import dev.firth.imports.pages.MapKeyCheck;
 import dev.firth.imports.pages.ValueCheck;
 import dev.firth.rows.PartitionTransform;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
-import org.apache.iceberg.util.BinaryUtil;
-import org.apache.iceberg.util.UnicodeUtil;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -32,23 +26,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges from its footer whether a file can join a table, and makes its manifest entry. */
 public final class FileCheck {
-  /** The length to which bounds of strings and bytes are cut, as Iceberg does by default. */
-  private static final int BOUND_LENGTH = 16;
-
   private final PartitionSpec spec;
   private final FileMetaData footer;
   private final List<RowGroup> groups;
   private final SchemaMatch match;
   private final ChunkCheck chunkCheck;
-  private final Map<Integer, ColumnSummary> columns = new TreeMap<>();
 
   /**
    * A file that fits.
    *
+   * @param file makes its manifest entry, with the statistics of the pages that have been read by
+   *     then
    * @param byName whether it lacks field IDs, so that readers find its columns by their names
    * @param claims what it takes on its writer's word, until the pages have been read
    */
-  public record Entry(DataFile file, boolean byName, List<ChunkClaim> claims) {}
+  public record Entry(Supplier<DataFile> file, boolean byName, List<ChunkClaim> claims) {}
 
   private FileCheck(FileMetaData footer, PartitionSpec spec) {
     this.spec = spec;
@@ -70,7 +62,9 @@ public final class FileCheck {
       PartitionSpec spec,
       Map<String, JsonNode> partition) {
     FileCheck check = new FileCheck(footer, spec);
-    check.summarize();
+    check.checkChunks();
+    Map<Integer, ColumnSummary> columns = check.summaries();
+    columns.forEach((id, column) -> checkStreamColumn(spec.schema().findColumnName(id), column));
     StoredArrowSchema.check(footer, spec.schema().findField(OFFSET_COLUMN) != null);
     check.match.unproven().forEach(check::checkNoNulls);
     DataFiles.Builder entry =
@@ -78,18 +72,26 @@ public final class FileCheck {
             .withPath(uri)
             .withFormat(FileFormat.PARQUET)
             .withFileSizeInBytes(size)
-            .withMetrics(check.metrics())
             .withSplitOffsets(check.chunks(0).stream().map(Footers::start).sorted().toList());
     List<PartitionClaim> claims = new ArrayList<>();
     if (!spec.fields().isEmpty() || !partition.isEmpty()) {
       entry.withPartition(
           FilePartition.of(
-              spec,
-              check.columns,
-              partition,
-              (field, value) -> claims.add(check.claim(field, value))));
+              spec, columns, partition, (field, value) -> claims.add(check.claim(field, value))));
     }
-    return new Entry(entry.build(), !check.match.hasIds(), check.chunkClaims(claims));
+    return new Entry(
+        () ->
+            entry
+                .withMetrics(FooterMetrics.metrics(footer, spec.schema(), check.summaries()))
+                .build(),
+        !check.match.hasIds(),
+        check.chunkClaims(claims));
+  }
+
+  private Map<Integer, ColumnSummary> summaries() {
+    List<SchemaMatch.Leaf> leaves = match.leaves();
+    List<Integer> ids = leaves.stream().map(leaf -> leaf.field().fieldId()).toList();
+    return FooterMetrics.summaries(footer, ids, spec.schema(), i -> leaves.get(i).level() == 0);
   }
 
   private PartitionClaim claim(PartitionField field, @Nullable Object value) {
@@ -111,6 +113,11 @@ public final class FileCheck {
                   : type);
       List<PartitionClaim> own =
           partitions.stream().filter(p -> p.field().sourceId() == leaf.field().fieldId()).toList();
+      int index = i;
+      List<SchemaMatch.Unproven> required =
+          match.unproven().stream()
+              .filter(field -> field.firstLeaf() <= index && index < field.endLeaf())
+              .toList();
       for (int g = 0; g < groups.size(); g++) {
         RowGroup group = groups.get(g);
         ChunkDecoder decoder =
@@ -123,16 +130,13 @@ public final class FileCheck {
                 keys.get(g).get(i),
                 footer.getCreated_by());
         ColumnMetaData chunk = group.getColumns().get(i).getMeta_data();
-        boolean deniesNan = !leaf.repeated() && BoundsOrder.deniesNan(chunk);
-        claims.add(
-            new ChunkClaim(
-                leaf.field().fieldId(), decoder, chunk, group.getNum_rows(), deniesNan, own));
+        claims.add(new ChunkClaim(leaf, decoder, chunk, group.getNum_rows(), own, required));
       }
     }
     return claims;
   }
 
-  private void summarize() {
+  private void checkChunks() {
     if (groups.stream().mapToLong(RowGroup::getNum_rows).sum() != footer.getNum_rows()) {
       throw new Misfit("its footer is corrupt (the row counts disagree)");
     }
@@ -141,20 +145,8 @@ public final class FileCheck {
       throw new Misfit("it has no columns, or not those of its own schema");
     }
     for (int i = 0; i < leaves.size(); i++) {
-      SchemaMatch.Leaf leaf = leaves.get(i);
-      List<ColumnMetaData> chunks = chunks(i);
-      for (ColumnMetaData chunk : chunks) {
-        check(leaf, chunk);
-      }
-      if (!leaf.repeated()) {
-        int index = i;
-        boolean ordered =
-            chunks.stream().allMatch(c -> BoundsOrder.isOfType(footer, index, leaf.element(), c));
-        ColumnSummary column = ColumnSummary.of(leaf, ordered, chunks);
-        if (isStreamColumn(leaf.path()) && !column.allNull()) {
-          throw new Misfit("column '%s' must be null in imported rows. Leave it out", leaf.path());
-        }
-        columns.put(leaf.field().fieldId(), column);
+      for (ColumnMetaData chunk : chunks(i)) {
+        check(leaves.get(i), chunk);
       }
     }
   }
@@ -164,9 +156,9 @@ public final class FileCheck {
     if (fault != null) {
       throw new Misfit("column '%s' %s", leaf.path(), fault);
     }
+
     // No engine skips row groups by what is inside a list or a map.
-    if (!leaf.repeated()
-        && BoundsOrder.misleads(footer, leaf.element(), leaf.field().type(), chunk)) {
+    if (!leaf.repeated() && BoundsOrder.misleads(leaf.field().type(), chunk)) {
       throw new Misfit(
           "column '%s' has bounds of %s values, by which engines would skip rows that they look for."
               + " Write none (in pyarrow, leave the column out of write_statistics)",
@@ -174,8 +166,10 @@ public final class FileCheck {
     }
   }
 
-  private static boolean isStreamColumn(String path) {
-    return path.equals(BUCKET_COLUMN) || path.equals(OFFSET_COLUMN);
+  private static void checkStreamColumn(String path, ColumnSummary column) {
+    if ((path.equals(BUCKET_COLUMN) || path.equals(OFFSET_COLUMN)) && !column.allNull()) {
+      throw new Misfit("column '%s' must be null in imported rows. Leave it out", path);
+    }
   }
 
   private void checkNoNulls(SchemaMatch.Unproven field) {
@@ -204,64 +198,5 @@ public final class FileCheck {
 
   private List<ColumnMetaData> chunks(int leaf) {
     return groups.stream().map(group -> group.getColumns().get(leaf).getMeta_data()).toList();
-  }
-
-  private Metrics metrics() {
-    SortedMap<Integer, Long> sizes = new TreeMap<>();
-    SortedMap<Integer, Long> values = new TreeMap<>();
-    SortedMap<Integer, Long> nulls = new TreeMap<>();
-    SortedMap<Integer, ByteBuffer> lower = new TreeMap<>();
-    SortedMap<Integer, ByteBuffer> upper = new TreeMap<>();
-    columns.forEach(
-        (id, column) -> {
-          sizes.put(id, column.bytes());
-          values.put(id, column.values());
-          if (column.nulls() != null) {
-            nulls.put(id, column.nulls());
-          }
-          ColumnSummary.Bounds bounds = column.bounds();
-          Type type = spec.schema().findType(id);
-          // Iceberg takes a missing count of nulls for none, so a delete whose condition covered
-          // the
-          // bounds would drop the file, null rows and all.
-          if (bounds != null && column.nulls() != null && !mayHideNan(type)) {
-            lower.put(id, Conversions.toByteBuffer(type, cutLower(type, bounds.lower())));
-            Object cut = cutUpper(type, bounds.upper());
-            if (cut != null) {
-              upper.put(id, Conversions.toByteBuffer(type, cut));
-            }
-          }
-        });
-    return new Metrics(
-        footer.getNum_rows(),
-        PackedMap.ofCounts(sizes),
-        PackedMap.ofCounts(values),
-        PackedMap.ofCounts(nulls),
-        null,
-        PackedMap.ofBounds(lower),
-        PackedMap.ofBounds(upper));
-  }
-
-  /** Iceberg also takes a missing count of NaNs for none. */
-  private boolean mayHideNan(Type type) {
-    return (type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE)
-        && !BoundsOrder.coversNan(footer);
-  }
-
-  private static Object cutLower(Type type, Object value) {
-    return switch (type.typeId()) {
-      case STRING -> UnicodeUtil.truncateStringMin((String) value, BOUND_LENGTH);
-      case BINARY -> BinaryUtil.truncateBinaryMin((ByteBuffer) value, BOUND_LENGTH);
-      default -> value;
-    };
-  }
-
-  /** Null when no short value lies above this one. */
-  private static @Nullable Object cutUpper(Type type, Object value) {
-    return switch (type.typeId()) {
-      case STRING -> UnicodeUtil.truncateStringMax((String) value, BOUND_LENGTH);
-      case BINARY -> BinaryUtil.truncateBinaryMax((ByteBuffer) value, BOUND_LENGTH);
-      default -> value;
-    };
   }
 }

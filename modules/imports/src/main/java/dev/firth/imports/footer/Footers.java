@@ -53,7 +53,7 @@ public final class Footers {
       var bytes = new ByteArrayInputStream(tail, tail.length - tailBytes, length);
       footer = Util.readFileMetaData(bytes, length);
     } catch (IOException | RuntimeException e) {
-      throw new Misfit("its footer is corrupt (%s)", e.getMessage());
+      throw new Misfit(e, "its footer is corrupt");
     }
     if (footer.isSetEncryption_algorithm()) {
       throw new Misfit("it is encrypted");

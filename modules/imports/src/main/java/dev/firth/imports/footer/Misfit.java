@@ -1,6 +1,7 @@
 package dev.firth.imports.footer;
 
 import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,24 @@ public final class Misfit extends RuntimeException {
   @FormatMethod
   public Misfit(String format, @Nullable Object... values) {
     super(String.format(format, values));
+  }
+
+  /** The message ends with that of the cause, in brackets. */
+  @FormatMethod
+  public Misfit(Exception cause, @FormatString String format, @Nullable Object... values) {
+    super(String.format(format, values), cause);
+  }
+
+  @Override
+  public String getMessage() {
+    return getCause() instanceof Throwable cause
+        ? summary() + " (" + cause.getMessage() + ")"
+        : summary();
+  }
+
+  /** The message without that of its cause, which may quote a row. */
+  public String summary() {
+    return String.valueOf(super.getMessage());
   }
 
   /** The refusal to show to the user. */

@@ -2,6 +2,8 @@ package dev.firth.imports.pages;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -19,8 +21,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Passes on only pages whose counts are possible. Parquet's decoders make arrays of whatever length
  * a page names, so a few damaged bytes would take gigabytes and end the process.
+ *
+ * @param flaws is told of departures from the specification that these decoders allow, and others
+ *     do not
  */
-record BoundedPages(PageReader pages, ColumnDescriptor column) implements PageReader {
+record BoundedPages(PageReader pages, ColumnDescriptor column, Consumer<String> flaws)
+    implements PageReader {
   /** Writers pad a page's last run or block with values that are not there. */
   private static final long PADDING = 1 << 16;
 
@@ -61,9 +67,10 @@ record BoundedPages(PageReader pages, ColumnDescriptor column) implements PageRe
   }
 
   @SuppressWarnings("deprecation")
-  private static void levels(ByteBufferInputStream in, Encoding encoding, int bits, int count)
+  private void levels(ByteBufferInputStream in, Encoding encoding, int bits, int count)
       throws IOException {
-    if (encoding == Encoding.BIT_PACKED) {
+    if (encoding == Encoding.BIT_PACKED && bits > 0) {
+      flaws.accept("levels in the deprecated encoding BIT_PACKED");
       in.skipFully(Math.min(in.available(), Math.ceilDiv((long) count * bits, Byte.SIZE)));
     } else if (encoding != Encoding.RLE && bits > 0) {
       throw new ParquetDecodingException("levels cannot have the encoding " + encoding);
@@ -72,8 +79,7 @@ record BoundedPages(PageReader pages, ColumnDescriptor column) implements PageRe
     }
   }
 
-  private static void values(ByteBufferInputStream in, Encoding encoding, int count)
-      throws IOException {
+  private void values(ByteBufferInputStream in, Encoding encoding, int count) throws IOException {
     if (in.available() == 0) {
       return;
     }
@@ -93,10 +99,11 @@ record BoundedPages(PageReader pages, ColumnDescriptor column) implements PageRe
     } else if (encoding == Encoding.DELTA_BINARY_PACKED
         || encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY) {
       deltas(in, count);
+      checkDeltaWidths(in);
     }
   }
 
-  private static void runs(ByteBufferInputStream in, int bits, int count) throws IOException {
+  private void runs(ByteBufferInputStream in, int bits, int count) throws IOException {
     for (long seen = 0; seen < count && in.available() > 0; ) {
       int header = BytesUtils.readUnsignedVarInt(in);
       long length = Integer.toUnsignedLong(header) / 2;
@@ -105,8 +112,31 @@ record BoundedPages(PageReader pages, ColumnDescriptor column) implements PageRe
         require(length * Byte.SIZE, count + PADDING);
       }
       seen += packed ? length * Byte.SIZE : length;
-      in.skipFully(
-          Math.min(in.available(), packed ? length * bits : Math.ceilDiv(bits, Byte.SIZE)));
+      long bytes = packed ? length * bits : Math.ceilDiv(bits, Byte.SIZE);
+      if (bytes > in.available()) {
+        flaws.accept("a run of packed numbers without its padding");
+      }
+      in.skipFully(Math.min(in.available(), bytes));
+    }
+  }
+
+  /** Differences must wrap around, so that they take no more bits than the values do. */
+  private void checkDeltaWidths(ByteBufferInputStream in) throws IOException {
+    int most = PageParts.width(column) == Long.BYTES ? Long.SIZE : Integer.SIZE;
+    int blockValues = BytesUtils.readUnsignedVarInt(in);
+    int miniblocks = BytesUtils.readUnsignedVarInt(in);
+    int left = BytesUtils.readUnsignedVarInt(in) - 1;
+    BytesUtils.readZigZagVarLong(in);
+    while (left > 0) {
+      BytesUtils.readZigZagVarLong(in);
+      ByteBuffer widths = in.slice(miniblocks);
+      for (; left > 0 && widths.hasRemaining(); left -= blockValues / miniblocks) {
+        int bits = Byte.toUnsignedInt(widths.get());
+        if (bits > most) {
+          flaws.accept("differences of more bits than its values have");
+        }
+        in.skipFully(Math.min(in.available(), blockValues / miniblocks * bits / Byte.SIZE));
+      }
     }
   }
 

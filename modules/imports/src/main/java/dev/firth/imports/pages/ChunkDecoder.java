@@ -5,7 +5,6 @@ import dev.firth.wire.FirthException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.apache.parquet.VersionParser;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -48,25 +47,37 @@ public record ChunkDecoder(
   /**
    * Hands over values as they are stored, in any order and each with a number of times: a number, a
    * boolean, Parquet's {@code Binary} or null. Returns how many rows start in the pages, and throws
-   * {@link Misfit} if they cannot be decoded.
+   * {@link Misfit} if they cannot be decoded. What they hold is added to the statistics.
    */
-  public long forEachValue(PageReader pages, ObjLongConsumer<@Nullable Object> action) {
-    return decode(pages, action, false);
+  public long forEachValue(
+      PageReader pages, ChunkStatistics statistics, ObjLongConsumer<@Nullable Object> action) {
+    return decode(pages, statistics, action, false);
+  }
+
+  /** As {@link #forEachValue}, and faster, as it makes few of the values. */
+  public long measure(PageReader pages, ChunkStatistics statistics) {
+    return decode(pages, statistics, (_, _) -> {}, check == null || check.equals(ValueCheck.UTF_8));
   }
 
   private long decode(
-      PageReader pages, ObjLongConsumer<@Nullable Object> action, boolean skipsPlainPages) {
-    Consumer<ColumnReader> once =
-        reader ->
-            action.accept(
-                reader.getCurrentDefinitionLevel() == definition ? value(reader) : null, 1);
-    PageReader bounded = new BoundedPages(pages, column());
+      PageReader pages,
+      ChunkStatistics statistics,
+      ObjLongConsumer<@Nullable Object> action,
+      boolean onlyMeasures) {
+    ObjLongConsumer<ColumnReader> once =
+        (reader, _) -> {
+          int level = reader.getCurrentDefinitionLevel();
+          Object value = level == definition ? value(reader) : null;
+          statistics.add(value, level);
+          action.accept(value, 1);
+        };
+    PageReader bounded = new BoundedPages(pages, column(), statistics::addFlaw);
     if (!keys.isEmpty()) {
-      return decoding(() -> forEach(bounded, once));
+      return decoding(() -> readAll(bounded, once));
     }
     return decoding(
         () -> {
-          PageTally tally = new PageTally(bounded, column());
+          PageTally tally = new PageTally(bounded, column(), statistics);
           long rows =
               tally.count(
                   (value, times) -> {
@@ -75,8 +86,8 @@ public record ChunkDecoder(
                     }
                     action.accept(value, times);
                   });
-          rows += skipsPlainPages ? tally.skipPlainPages(check != null) : 0;
-          return tally.getTotalValueCount() == 0 ? rows : rows + forEach(tally, once);
+          rows += onlyMeasures ? tally.measurePlainPages(check != null) : 0;
+          return tally.getTotalValueCount() == 0 ? rows : rows + readAll(tally, once);
         });
   }
 
@@ -85,23 +96,29 @@ public record ChunkDecoder(
     keys.forEach(key -> key.endChunk(name));
   }
 
-  /** Throws {@link Misfit} unless the pages decode to so many rows. */
-  public void requireDecodable(PageReader pages, long rows) {
-    requireRows(decode(pages, (_, _) -> {}, check == null || check.equals(ValueCheck.UTF_8)), rows);
+  /** The same, and throws {@link Misfit} unless the chunk had the rows of its row group. */
+  public void endChunk(long found, long rows) {
+    if (found != rows) {
+      throw new Misfit("column '%s' is corrupt: it has %d rows, not %d", name, found, rows);
+    }
+    endChunk();
   }
 
-  /** As {@link #requireDecodable}, and hands over the reader, at each value in turn. */
-  public void forEach(PageReader pages, long rows, Consumer<ColumnReader> action) {
-    requireRows(decoding(() -> forEach(new BoundedPages(pages, column()), action)), rows);
+  /**
+   * Hands over the reader at each value in turn, with the number of rows that have started in these
+   * pages. Returns the last such number.
+   */
+  public long forEach(PageReader pages, ObjLongConsumer<ColumnReader> action) {
+    return decoding(() -> readAll(new BoundedPages(pages, column(), _ -> {}), action));
   }
 
-  private long forEach(PageReader pages, Consumer<ColumnReader> action) {
+  private long readAll(PageReader pages, ObjLongConsumer<ColumnReader> action) {
     long found = 0;
     ColumnReader reader =
         new ColumnReaderImpl(column(), pages, new PrimitiveConverter() {}, writer());
     for (long left = pages.getTotalValueCount(); left > 0; left--) {
       found += reader.getCurrentRepetitionLevel() == 0 ? 1 : 0;
-      action.accept(reader);
+      action.accept(reader, found);
       if (check != null && reader.getCurrentDefinitionLevel() == definition) {
         check.require(name, value(reader));
       }
@@ -109,6 +126,10 @@ public record ChunkDecoder(
         int level = reader.getCurrentDefinitionLevel();
         Object value = level == definition ? value(reader) : null;
         key.add(name, reader.getCurrentRepetitionLevel(), level, value);
+      }
+      if (reader.getCurrentDefinitionLevel() == definition) {
+        // This does nothing if the value has been read.
+        reader.skip();
       }
       reader.consume();
     }
@@ -125,15 +146,8 @@ public record ChunkDecoder(
     } catch (Misfit | FirthException e) {
       throw e;
     } catch (Exception e) {
-      throw new Misfit("column '%s' cannot be decoded (%s)", name, e.getMessage());
+      throw new Misfit(e, "column '%s' cannot be decoded", name);
     }
-  }
-
-  private void requireRows(long found, long rows) {
-    if (found != rows) {
-      throw new Misfit("column '%s' is corrupt: it has %d rows, not %d", name, found, rows);
-    }
-    endChunk();
   }
 
   private Object value(ColumnReader reader) {

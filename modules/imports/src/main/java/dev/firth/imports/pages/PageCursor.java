@@ -72,7 +72,7 @@ public final class PageCursor extends ColumnCursor {
         PageParts.width(column),
         type(column) == PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY);
     this.column = column;
-    this.pages = new BoundedPages(pages, column);
+    this.pages = new BoundedPages(pages, column, _ -> {});
     this.convert = convert;
     if (this.pages.readDictionaryPage() instanceof DictionaryPage page) {
       readDictionary(page);

@@ -11,6 +11,7 @@ import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.page.DataPage;
 import org.apache.parquet.column.page.DataPageV1;
 import org.apache.parquet.column.page.DataPageV2;
+import org.apache.parquet.schema.PrimitiveType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,18 +77,26 @@ record PageParts(
 
   /** How many of its values are not null. */
   int countPresent() {
-    int greatest = column.getMaxDefinitionLevel();
-    return (int) definitions().countInto(new long[greatest + 1])[greatest];
+    return (int) countLevels()[column.getMaxDefinitionLevel()];
+  }
+
+  /** How many of its values are at each definition level. */
+  long[] countLevels() {
+    return definitions().countInto(new long[column.getMaxDefinitionLevel() + 1]);
   }
 
   /** The bytes of a plain value, or 0 if they vary. A boolean has one once it is unpacked. */
   static int width(ColumnDescriptor column) {
-    return switch (column.getPrimitiveType().getPrimitiveTypeName()) {
+    return width(column.getPrimitiveType());
+  }
+
+  static int width(PrimitiveType type) {
+    return switch (type.getPrimitiveTypeName()) {
       case BOOLEAN -> 1;
       case INT32, FLOAT -> Integer.BYTES;
       case INT64, DOUBLE -> Long.BYTES;
       case INT96 -> Long.BYTES + Integer.BYTES;
-      case FIXED_LEN_BYTE_ARRAY -> column.getPrimitiveType().getTypeLength();
+      case FIXED_LEN_BYTE_ARRAY -> type.getTypeLength();
       case BINARY -> 0;
     };
   }

@@ -13,18 +13,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Counts how often the first pages of a chunk use each value of its dictionary. A gigabyte of such
  * pages holds billions of values, and decoding those one by one outlasts a client's patience. It
- * can also pass over plain pages that are sound. As a reader, it gives the pages that follow.
+ * can also measure plain pages that are sound, without making their values. As a reader, it gives
+ * the pages that follow.
  */
 final class PageTally implements PageReader {
   private final PageReader pages;
   private final ColumnDescriptor column;
   private final @Nullable DictionaryPage dictionary;
+  private final ChunkStatistics statistics;
   private final long[] uses;
   private long left;
   private long nulls;
   private @Nullable DataPage next;
 
-  PageTally(PageReader pages, ColumnDescriptor column) {
+  PageTally(PageReader pages, ColumnDescriptor column, ChunkStatistics statistics) {
+    this.statistics = statistics;
     this.pages = pages;
     this.column = column;
     dictionary = pages.readDictionaryPage();
@@ -42,7 +45,9 @@ final class PageTally implements PageReader {
         next = page;
         break;
       }
-      int present = parts.countPresent();
+      long[] levels = parts.countLevels();
+      statistics.addLevels(levels);
+      int present = (int) levels[levels.length - 1];
       if (present > 0) {
         Runs.ofIndexes(parts.values(), present).countInto(uses);
       }
@@ -54,7 +59,9 @@ final class PageTally implements PageReader {
       Dictionary values = dictionary.getEncoding().initDictionary(column, dictionary);
       for (int id = 0; id < uses.length; id++) {
         if (uses[id] > 0) {
-          action.accept(value(values, id), uses[id]);
+          Object value = value(values, id);
+          statistics.range().add(value);
+          action.accept(value, uses[id]);
         }
       }
     }
@@ -68,11 +75,11 @@ final class PageTally implements PageReader {
    * Follows {@link #count}, and stops at the first page that it cannot show to be sound. Returns
    * how many rows start in those before it.
    */
-  long skipPlainPages(boolean text) {
+  long measurePlainPages(boolean text) {
     long rows = 0;
     while (left > 0) {
       DataPage page = readPage();
-      long found = rowsIfSound(page, text);
+      long found = measureIfSound(page, text);
       if (page == null || found < 0) {
         next = page;
         break;
@@ -83,15 +90,22 @@ final class PageTally implements PageReader {
     return rows;
   }
 
-  private long rowsIfSound(@Nullable DataPage page, boolean text) {
+  /** Returns how many rows start in the page, or -1. */
+  private long measureIfSound(@Nullable DataPage page, boolean text) {
     try {
       PageParts parts = PageParts.of(page, column);
-      return parts != null
-              && !PageParts.namesOddLevels(page)
-              && parts.encoding() == Encoding.PLAIN
-              && PlainPages.holds(column, parts.values(), parts.countPresent(), text)
-          ? parts.countRows()
-          : -1;
+      if (parts == null || PageParts.namesOddLevels(page) || parts.encoding() != Encoding.PLAIN) {
+        return -1;
+      }
+      long rows = parts.countRows();
+      long[] levels = parts.countLevels();
+      int present = (int) levels[levels.length - 1];
+      if (!PlainPages.holds(column, parts.values(), present, text)) {
+        return -1;
+      }
+      statistics.addLevels(levels);
+      statistics.range().addPlain(parts.values(), present);
+      return rows;
     } catch (RuntimeException _) {
       // Parquet's reader will say what is wrong with its levels.
       return -1;

@@ -8,10 +8,15 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.CRC32;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageEncodingStats;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pages of a column chunk, found from their headers and not decoded. Where the footer and the
@@ -23,6 +28,15 @@ public record Pages(List<Page> all) {
   public record Page(PageHeader header, int start, int body) {
     int end() {
       return body + header.getCompressed_page_size();
+    }
+
+    @Nullable Encoding encoding() {
+      return switch (header.getType()) {
+        case DATA_PAGE -> header.getData_page_header().getEncoding();
+        case DATA_PAGE_V2 -> header.getData_page_header_v2().getEncoding();
+        case DICTIONARY_PAGE -> header.getDictionary_page_header().getEncoding();
+        case INDEX_PAGE -> null;
+      };
     }
 
     int values() {
@@ -82,6 +96,10 @@ public record Pages(List<Page> all) {
       throw new Misfit("column '%s' is corrupt: a page is not of the type that it names", column);
     }
     Page page = new Page(header, at, rest.readerIndex());
+    // A negative size would hide another page's from the count of memory.
+    if (header.getUncompressed_page_size() < 0 || page.values() < 0) {
+      throw new Misfit("column '%s' is corrupt: a page has a negative size", column);
+    }
     if (header.isSetCrc() && header.getCrc() != checksum(rest.nioBuffers(page.body(), length))) {
       throw new Misfit("column '%s' is corrupt: a page does not match its checksum", column);
     }
@@ -106,6 +124,47 @@ public record Pages(List<Page> all) {
   /** The length of the largest page once it is decompressed. */
   public int largestBytes() {
     return all.stream().mapToInt(page -> page.header().getUncompressed_page_size()).max().orElse(0);
+  }
+
+  /** Their length once they are decompressed, with their headers. */
+  public long plainLength() {
+    return all.stream()
+        .mapToLong(
+            page -> (long) page.body() - page.start() + page.header().getUncompressed_page_size())
+        .sum();
+  }
+
+  /** The mean size of the values in the page where that is greatest. */
+  public int meanValueBytes() {
+    return all.stream()
+        .mapToInt(
+            page ->
+                page.header().getUncompressed_page_size()
+                    / Math.max(
+                        1,
+                        page.header().isSetDictionary_page_header()
+                            ? dictionaryValues()
+                            : page.values()))
+        .max()
+        .orElse(0);
+  }
+
+  /** Whether a page but a leading dictionary has no values. Arrow's reader ends the chunk there. */
+  public boolean hasEmptyPage() {
+    return all.stream().skip(dictionaryBytes() > 0 ? 1 : 0).anyMatch(page -> page.values() == 0);
+  }
+
+  /** How many pages of each type have their values in each encoding. */
+  public List<PageEncodingStats> encodings() {
+    Map<PageEncodingStats, Integer> counts = new TreeMap<>();
+    for (Page page : all) {
+      if (page.encoding() instanceof Encoding encoding) {
+        counts.merge(new PageEncodingStats(page.header().getType(), encoding, 0), 1, Integer::sum);
+      }
+    }
+    return counts.entrySet().stream()
+        .map(count -> count.getKey().deepCopy().setCount(count.getValue()))
+        .toList();
   }
 
   /** A decoder holds the dictionary, a page and the one before it, each as stored and as plain. */

@@ -88,7 +88,7 @@ final class FileCheckTest {
   }
 
   private static DataFile entry(FileMetaData footer, PartitionSpec spec) {
-    return FileCheck.entry("s3://b/f.parquet", 100, footer, spec, Map.of()).file();
+    return FileCheck.entry("s3://b/f.parquet", 100, footer, spec, Map.of()).file().get();
   }
 
   private static FileMetaData names(String min, String max) {

@@ -3,17 +3,24 @@ package dev.firth.imports.footer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.firth.imports.pages.ChunkDecoder;
+import dev.firth.imports.pages.PageWalk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
@@ -30,7 +37,7 @@ class PageSizeTest {
     assertThatThrownBy(() -> check(1L << 28)).hasMessageContaining("over 16777216 bytes");
   }
 
-  private static PageCheck check(long heapBytes) throws IOException {
+  private static PageWalk check(long heapBytes) throws IOException {
     int size = VALUES * VALUE_BYTES;
     ByteArrayOutputStream header = new ByteArrayOutputStream();
     Util.writePageHeader(
@@ -51,12 +58,19 @@ class PageSizeTest {
             length,
             4);
     SchemaElement leaf = new SchemaElement("jpeg").setType(type).setType_length(VALUE_BYTES);
-    ChunkDecoder decoder = new ChunkDecoder("jpeg", leaf, 0, 0, null, List.of(), null);
-    PageCheck check =
-        new PageCheck(
-            List.of(new ChunkClaim(1, decoder, chunk, VALUES, false, List.of())), heapBytes);
+    FileMetaData footer =
+        new FileMetaData(
+            1,
+            List.of(new SchemaElement("table").setNum_children(1), leaf),
+            VALUES,
+            List.of(new RowGroup(List.of(new ColumnChunk().setMeta_data(chunk)), length, VALUES)));
+    Schema schema =
+        new Schema(Types.NestedField.required(1, "jpeg", Types.FixedType.ofLength(VALUE_BYTES)));
+    var entry =
+        FileCheck.entry("f", length, footer, PartitionSpec.builderFor(schema).build(), Map.of());
+    PageWalk check = new PageWalk(entry.claims(), heapBytes);
     while (!check.isDone()) {
-      check.accept(Arrays.copyOf(header.toByteArray(), check.length()));
+      check.accept(check.offset(), Arrays.copyOf(header.toByteArray(), check.length()), heapBytes);
     }
     return check;
   }

@@ -73,6 +73,7 @@ class ChunkDecoderTest {
         decoder(List.of())
             .forEachValue(
                 reader(pages),
+                statistics(),
                 (value, times) ->
                     assertThat(found.put(value == null ? "null" : value, times)).isNull());
 
@@ -84,7 +85,7 @@ class ChunkDecoderTest {
   void aValueThatTheDictionaryLacksIsDamage() throws IOException {
     PageReader pages = reader(List.of(page(false, new int[2], 1, WORDS)));
 
-    assertThatThrownBy(() -> decoder(List.of()).requireDecodable(pages, 2))
+    assertThatThrownBy(() -> decoder(List.of()).measure(pages, statistics()))
         .hasMessageContaining("cannot be decoded");
   }
 
@@ -109,7 +110,7 @@ class ChunkDecoderTest {
       ChunkDecoder decoder = decoder(keys.get(leaf));
       for (int i = 0; i < repetitions.length; i++) {
         DataPage page = page(false, new int[] {repetitions[i]}, members[leaf][i]);
-        decoder.forEachValue(reader(List.of(page)), (_, _) -> {});
+        decoder.forEachValue(reader(List.of(page)), statistics(), (_, _) -> {});
       }
       decoder.endChunk();
     }
@@ -117,6 +118,10 @@ class ChunkDecoderTest {
 
   private static SchemaElement group(FieldRepetitionType kind, int children) {
     return new SchemaElement("g").setRepetition_type(kind).setNum_children(children);
+  }
+
+  private static ChunkStatistics statistics() {
+    return new ChunkStatistics(LEAF, 1, 0);
   }
 
   private static ChunkDecoder decoder(List<MapKeyCheck> keys) {

@@ -40,13 +40,18 @@ class PlainPagesTest {
     int refused = 0;
     for (int i = 0; i < CHUNKS; i++) {
       List<DataPage> pages = List.of(page(type), page(type));
-      long[] rows = {0};
-
+      long[] rows = {0, 0};
+      ChunkStatistics ofValues = new ChunkStatistics(leaf, 2, 64);
+      ChunkStatistics ofPages = new ChunkStatistics(leaf, 2, 64);
       Exception full =
-          catchException(() -> rows[0] = decoder.forEachValue(reader(pages), (_, _) -> {}));
-      Exception quick = catchException(() -> decoder.requireDecodable(reader(pages), rows[0]));
-
+          catchException(
+              () -> rows[0] = decoder.forEachValue(reader(pages), ofValues, (_, _) -> {}));
+      Exception quick = catchException(() -> rows[1] = decoder.measure(reader(pages), ofPages));
       assertThat(verdict(quick)).isEqualTo(verdict(full));
+      assertThat(rows[1]).isEqualTo(rows[0]);
+      if (full == null) {
+        assertThat(ofPages.forFooter()).isEqualTo(ofValues.forFooter());
+      }
       refused += full == null ? 0 : 1;
     }
     assertThat(refused).isBetween(CHUNKS / 10, CHUNKS * 9 / 10);

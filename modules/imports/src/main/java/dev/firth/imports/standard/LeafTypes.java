@@ -1,4 +1,4 @@
-package dev.firth.importer.parquet;
+package dev.firth.imports.standard;
 
 import static org.apache.parquet.format.Type.BOOLEAN;
 import static org.apache.parquet.format.Type.BYTE_ARRAY;
@@ -9,7 +9,6 @@ import static org.apache.parquet.format.Type.INT32;
 import static org.apache.parquet.format.Type.INT64;
 import static org.apache.parquet.format.Type.INT96;
 
-import dev.firth.importer.schema.Widening;
 import dev.firth.imports.footer.Annotations;
 import dev.firth.imports.footer.Misfit;
 import dev.firth.imports.footer.ParquetTypes;
@@ -31,14 +30,14 @@ import org.apache.parquet.format.UUIDType;
 import org.jspecify.annotations.Nullable;
 
 /** From any Parquet leaf to an Iceberg type, and from that to the leaf that Iceberg specifies. */
-final class LeafTypes {
+public final class LeafTypes {
   private static final Type SIXTEEN_BYTES = Types.FixedType.ofLength(16);
   private static final Type UNSIGNED_LONG = Types.DecimalType.of(20, 0);
 
   private LeafTypes() {}
 
   /** The Iceberg type that holds a leaf's values. Throws {@link Misfit} if there is none. */
-  static Type nearest(SchemaElement leaf) {
+  public static Type nearest(SchemaElement leaf) {
     return find(leaf)
         .orElseThrow(
             () ->
@@ -51,11 +50,11 @@ final class LeafTypes {
    * The type that a leaf takes on its way into a column. That is the column's own if the leaf holds
    * the same kind of value, and otherwise the nearest.
    */
-  static Type towards(SchemaElement leaf, @Nullable Type column) {
+  public static Type towards(SchemaElement leaf, @Nullable Type column) {
     Type bytes = ParquetTypes.physical(leaf);
     if (column == null || !column.isPrimitiveType()) {
       Type nearest = nearest(leaf);
-      return nearest.equals(Widening.NOTHING) ? Types.StringType.get() : nearest;
+      return nearest.equals(Types.UnknownType.get()) ? Types.StringType.get() : nearest;
     } else if (isBytes(leaf) && column.equals(bytes) && !isNumber(leaf)) {
       return column;
     }
@@ -75,7 +74,7 @@ final class LeafTypes {
   }
 
   /** Gives an element the physical type that Iceberg's specification has for this type. */
-  static SchemaElement store(SchemaElement element, Type type) {
+  public static SchemaElement store(SchemaElement element, Type type) {
     return switch (type) {
       case Types.DecimalType decimal when decimal.precision() > ParquetTypes.LONG_DIGITS ->
           fixed(element, TypeUtil.decimalRequiredBytes(decimal.precision()));
@@ -97,7 +96,7 @@ final class LeafTypes {
   }
 
   /** Annotates an element in both of Parquet's ways, as Firth's own writer does. */
-  static SchemaElement annotate(SchemaElement element, Type type) {
+  public static SchemaElement annotate(SchemaElement element, Type type) {
     return switch (type) {
       case Types.StringType _ ->
           element
@@ -155,7 +154,7 @@ final class LeafTypes {
           leaf.getType() == FIXED_LEN_BYTE_ARRAY && leaf.getType_length() == Short.BYTES
               ? Types.FloatType.get()
               : null;
-      case UNKNOWN -> Widening.NOTHING;
+      case UNKNOWN -> Types.UnknownType.get();
       case null, default -> null;
     };
   }
@@ -168,7 +167,7 @@ final class LeafTypes {
   }
 
   /** Whether it is a timestamp in nanoseconds, whose count a long can keep. */
-  static boolean isInNanos(SchemaElement leaf) {
+  public static boolean isInNanos(SchemaElement leaf) {
     LogicalType logical = Annotations.of(leaf);
     return logical == null
         ? leaf.getType() == INT96

@@ -1,11 +1,10 @@
-package dev.firth.importer.parquet;
+package dev.firth.imports.standard;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.apache.parquet.format.Type.INT32;
 import static org.apache.parquet.format.Type.INT64;
 import static org.apache.parquet.format.Type.INT96;
 
-import dev.firth.importer.text.ReadOptions;
 import dev.firth.imports.footer.Annotations;
 import dev.firth.imports.footer.OldCalendar;
 import dev.firth.imports.footer.ParquetTypes;
@@ -21,14 +20,12 @@ import java.util.GregorianCalendar;
 import java.util.Locale;
 import java.util.TimeZone;
 import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.DecimalUtil;
 import org.apache.parquet.column.ColumnReader;
-import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TimeUnit;
@@ -36,22 +33,25 @@ import org.apache.parquet.io.api.Binary;
 import org.jspecify.annotations.Nullable;
 
 /** How a leaf's values become those of the form that Iceberg specifies. None may change. */
-final class Conversions {
+public final class Conversions {
   private static final long EPOCH_JULIAN_DAY = 2_440_588;
   private static final long MICROS_PER_DAY = 86_400_000_000L;
   private static final int THOUSAND = 1000;
 
-  /** Writes the reader's current value, which is not null, with these levels. */
-  interface Conversion {
-    void copy(ColumnReader from, ColumnWriter to, int repetition, int definition);
-  }
+  private static final String NANOS =
+      "it has a fraction of a microsecond, which Iceberg's format 2 would lose";
 
   /** A value that would change. The message says why. */
-  static final class Inexact extends RuntimeException {
+  public static final class Inexact extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     Inexact(String problem) {
       super(problem, null, false, false);
+    }
+
+    /** Whether cutting the value to microseconds would let it through. */
+    public boolean isOfNanos() {
+      return NANOS.equals(getMessage());
     }
   }
 
@@ -78,43 +78,45 @@ final class Conversions {
     };
   }
 
-  /** The conversion of a leaf into {@code stored}, which is the standard element of the type. */
-  static Conversion of(
-      SchemaElement leaf, Type type, SchemaElement stored, boolean oldCalendar, boolean cutsNanos) {
+  /**
+   * Gives the value to store for a reader's current one, which is not null, or throws {@link
+   * Inexact}.
+   */
+  public static Function<ColumnReader, Object> of(
+      StandardColumn column, boolean oldCalendar, boolean cutsNanos) {
+    SchemaElement leaf = column.source();
     LogicalType logical = Annotations.of(leaf);
     if (logical != null && logical.isSetUNKNOWN()) {
-      return (_, _, _, _) -> {
+      return _ -> {
         throw new Inexact("it has a value, though its type says that all are null");
       };
     }
-    return switch (type.typeId()) {
-      case BOOLEAN -> (from, to, r, d) -> to.write(from.getBoolean(), r, d);
-      case INTEGER -> ints(ColumnReader::getInteger);
-      case DATE ->
-          ints(oldCalendar ? from -> sameDay(from.getInteger()) : ColumnReader::getInteger);
+    return switch (column.type().typeId()) {
+      case BOOLEAN -> ColumnReader::getBoolean;
+      case INTEGER -> ColumnReader::getInteger;
+      case DATE -> oldCalendar ? from -> sameDay(from.getInteger()) : ColumnReader::getInteger;
       case LONG ->
-          longs(
-              switch (leaf.getType()) {
-                case INT32 -> from -> Integer.toUnsignedLong(from.getInteger());
-                case INT96 -> from -> int96Nanos(bytes(from));
-                default -> ColumnReader::getLong;
-              });
+          switch (leaf.getType()) {
+            case INT32 -> from -> Integer.toUnsignedLong(from.getInteger());
+            case INT96 -> from -> int96Nanos(bytes(from));
+            default -> ColumnReader::getLong;
+          };
       case FLOAT ->
           logical == null
-              ? (from, to, r, d) -> to.write(from.getFloat(), r, d)
-              : (from, to, r, d) -> to.write(Float.float16ToFloat(bytes(from).getShort()), r, d);
-      case DOUBLE -> (from, to, r, d) -> to.write(from.getDouble(), r, d);
+              ? ColumnReader::getFloat
+              : from -> Float.float16ToFloat(bytes(from).getShort());
+      case DOUBLE -> ColumnReader::getDouble;
       case TIME -> {
         ToLongFunction<ColumnReader> micros = micros(leaf, logical, cutsNanos);
-        yield longs(from -> withinADay(micros.applyAsLong(from)));
+        yield from -> withinADay(micros.applyAsLong(from));
       }
       case TIMESTAMP -> {
         ToLongFunction<ColumnReader> micros = micros(leaf, logical, cutsNanos);
-        yield longs(oldCalendar ? from -> sameInstant(micros.applyAsLong(from)) : micros);
+        yield oldCalendar ? from -> sameInstant(micros.applyAsLong(from)) : micros::applyAsLong;
       }
-      case DECIMAL -> decimals(leaf, logical, (Types.DecimalType) type, stored);
-      case STRING -> binaries(Conversions::text);
-      default -> binaries(ColumnReader::getBinary);
+      case DECIMAL -> decimals(leaf, logical, (Types.DecimalType) column.type(), column.stored());
+      case STRING -> Conversions::text;
+      default -> ColumnReader::getBinary;
     };
   }
 
@@ -165,9 +167,7 @@ final class Conversions {
 
   private static long wholeMicros(long nanos, boolean cut) {
     if (!cut && nanos % THOUSAND != 0) {
-      throw new Inexact(
-          "it has a fraction of a microsecond, which Iceberg's format 2 would lose. "
-              + ReadOptions.Nanos.ADVICE);
+      throw new Inexact(NANOS);
     }
     return Math.floorDiv(nanos, THOUSAND);
   }
@@ -200,7 +200,7 @@ final class Conversions {
     return micros;
   }
 
-  private static Conversion decimals(
+  private static Function<ColumnReader, Object> decimals(
       SchemaElement leaf,
       @Nullable LogicalType logical,
       Types.DecimalType type,
@@ -220,17 +220,16 @@ final class Conversions {
     Function<ColumnReader, BigDecimal> value =
         from -> fit(new BigDecimal(digits.apply(from), scale), type);
     return switch (stored.getType()) {
-      case INT32 -> ints(from -> value.apply(from).unscaledValue().intValue());
-      case INT64 -> longs(from -> value.apply(from).unscaledValue().longValue());
+      case INT32 -> from -> value.apply(from).unscaledValue().intValue();
+      case INT64 -> from -> value.apply(from).unscaledValue().longValue();
       default ->
-          binaries(
-              from ->
-                  Binary.fromConstantByteArray(
-                      DecimalUtil.toReusedFixLengthBytes(
-                          type.precision(),
-                          type.scale(),
-                          value.apply(from),
-                          new byte[stored.getType_length()])));
+          from ->
+              Binary.fromConstantByteArray(
+                  DecimalUtil.toReusedFixLengthBytes(
+                      type.precision(),
+                      type.scale(),
+                      value.apply(from),
+                      new byte[stored.getType_length()]));
     };
   }
 
@@ -255,17 +254,5 @@ final class Conversions {
 
   private static ByteBuffer bytes(ColumnReader from) {
     return from.getBinary().toByteBuffer().order(LITTLE_ENDIAN);
-  }
-
-  private static Conversion ints(ToIntFunction<ColumnReader> value) {
-    return (from, to, r, d) -> to.write(value.applyAsInt(from), r, d);
-  }
-
-  private static Conversion longs(ToLongFunction<ColumnReader> value) {
-    return (from, to, r, d) -> to.write(value.applyAsLong(from), r, d);
-  }
-
-  private static Conversion binaries(Function<ColumnReader, Binary> value) {
-    return (from, to, r, d) -> to.write(value.apply(from), r, d);
   }
 }

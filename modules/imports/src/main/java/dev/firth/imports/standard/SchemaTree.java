@@ -1,4 +1,4 @@
-package dev.firth.importer.parquet;
+package dev.firth.imports.standard;
 
 import static org.apache.parquet.format.FieldRepetitionType.OPTIONAL;
 import static org.apache.parquet.format.FieldRepetitionType.REPEATED;
@@ -17,29 +17,33 @@ import org.apache.parquet.format.SchemaElement;
  * uses. The older ways give values the same levels as the standard way, so their pages need no
  * change.
  */
-sealed interface SchemaTree {
+public sealed interface SchemaTree {
   String name();
 
   boolean optional();
+
+  /** The element of the file's schema that it stands for. */
+  SchemaElement element();
 
   /** A column of values. */
   record Leaf(String name, boolean optional, SchemaElement element) implements SchemaTree {}
 
   /** A struct with its fields, a list with its element, or a map with its key and its value. */
-  record Group(String name, boolean optional, TypeID kind, List<SchemaTree> children)
+  record Group(
+      String name, boolean optional, SchemaElement element, TypeID kind, List<SchemaTree> children)
       implements SchemaTree {}
 
   /** Takes Parquet's depth-first form. Throws {@link Misfit} for what Iceberg cannot nest. */
   static Group of(List<SchemaElement> depthFirst) {
     Stored root = Stored.next(depthFirst.iterator(), 0);
-    return new Group("table", false, TypeID.STRUCT, root.fields());
+    return new Group("table", false, root.element(), TypeID.STRUCT, root.fields());
   }
 
   /** An element with its children, as the file has them. */
   record Stored(SchemaElement element, List<Stored> children) {
     private static final int MAX_DEPTH = 200;
 
-    static Stored next(Iterator<SchemaElement> elements, int depth) {
+    public static Stored next(Iterator<SchemaElement> elements, int depth) {
       if (!elements.hasNext() || depth > MAX_DEPTH) {
         throw new Misfit("its schema ends early, or is more than %d levels deep", MAX_DEPTH);
       }
@@ -58,7 +62,7 @@ sealed interface SchemaTree {
     /** A repeated field outside a list or a map is a list that is never null. */
     SchemaTree field() {
       return repeated()
-          ? new Group(element.getName(), false, TypeID.LIST, List.of(single()))
+          ? new Group(element.getName(), false, element, TypeID.LIST, List.of(single()))
           : single();
     }
 
@@ -78,7 +82,7 @@ sealed interface SchemaTree {
             "column '%s' is %s, for which Iceberg's format 2 has no type",
             name, ParquetTypes.describe(element));
       } else if (kind == TypeID.STRUCT) {
-        return new Group(name, optional, kind, fields());
+        return new Group(name, optional, element, kind, fields());
       }
       Stored entry = children.getFirst();
       int width = entry.children.size();
@@ -88,11 +92,12 @@ sealed interface SchemaTree {
         throw new Misfit("column '%s' is in none of Parquet's layouts for lists and maps", name);
       } else if (kind == TypeID.MAP) {
         // A map without values is a list of its keys.
-        return new Group(name, optional, width == 1 ? TypeID.LIST : kind, entry.fields());
+        return new Group(name, optional, element, width == 1 ? TypeID.LIST : kind, entry.fields());
       }
       return new Group(
           name,
           optional,
+          element,
           kind,
           entry.wrapsElementOf(name) ? entry.fields() : List.of(entry.single()));
     }
