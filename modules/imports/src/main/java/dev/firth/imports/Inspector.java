@@ -36,9 +36,6 @@ final class Inspector {
   /** A larger footer is parsed in the background. */
   private static final int SMALL_BYTES = 256 << 10;
 
-  /** A parsed footer takes up to this many times its bytes, until its pages have been checked. */
-  private static final int PARSED_BYTES_PER_BYTE = 32;
-
   /**
    * A column's statistics in a manifest entry, which are packed, take about this much of the heap.
    */
@@ -148,7 +145,7 @@ final class Inspector {
             first -> {
               int needed = Footers.tailBytes(first.bytes(), first.objectSize());
               return withFooterRoom(
-                  (long) needed * PARSED_BYTES_PER_BYTE,
+                  (long) needed * Footers.PARSED_BYTES_PER_BYTE,
                   () ->
                       reread(key, needed, first)
                           .thenCompose(

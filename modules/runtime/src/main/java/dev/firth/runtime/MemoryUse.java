@@ -57,9 +57,11 @@ public enum MemoryUse {
   /** The parsed bodies of calls on the catalog and on imports. */
   CALLS(Kind.YIELDING, 2, 1, REQUESTS),
   MERGES(Kind.YIELDING, 1, 6),
-  /** What an erasure reads of files that other writers made. */
-  ERASURES(Kind.YIELDING, 1, 12),
-  /** The footers of imported files that are being checked. */
+  /**
+   * The copy that an erasure builds of another writer's file. The pages that it reads come on top.
+   */
+  ERASURES(Kind.YIELDING, 1, 6),
+  /** The footers of imported files that are being checked. Their pages come on top. */
   IMPORT_CHECKS(Kind.YIELDING, 1, 8),
   /** The manifest entries of those files. */
   IMPORT_ENTRIES(Kind.YIELDING, 1, 6);

@@ -1,5 +1,6 @@
 package dev.firth.tables;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.util.ArrayList;
@@ -11,12 +12,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
+import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /** Comparisons of a column with a value, such as {@code speed>=1.5}. */
 public final class Conditions {
@@ -58,8 +61,26 @@ public final class Conditions {
     }
   }
 
-  /** A comparison as it can be stored. It holds through a change of its column's name. */
-  public record Term(int fieldId, Expression.Operation operation, String value) {}
+  /**
+   * A comparison as it can be stored. It holds through a change of its column's name or type.
+   *
+   * @param ofFloat whether the column was a float when the value was given. The nearest double is
+   *     another number.
+   */
+  public record Term(
+      int fieldId,
+      Expression.Operation operation,
+      String value,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ofFloat) {
+    private Term(Types.NestedField column, Expression.Operation operation, String value) {
+      this(column.fieldId(), operation, value, column.type().typeId() == Type.TypeID.FLOAT);
+    }
+
+    /** What its text says, whatever the column's type. */
+    public Term asWritten() {
+      return new Term(fieldId, operation, value, false);
+    }
+  }
 
   private final List<Term> terms = new ArrayList<>();
   private final List<Comparison> comparisons = new ArrayList<>();
@@ -95,6 +116,20 @@ public final class Conditions {
     return all;
   }
 
+  /** True of a value, in Iceberg's internal form, of which every condition on this field is. */
+  public Predicate<@Nullable Object> matcher(Types.NestedField field) {
+    Schema alone = new Schema(field.asOptional());
+    Predicate<StructLike> matches =
+        of(alone, terms.stream().filter(term -> term.fieldId() == field.fieldId()).toList())
+            .matcher(alone);
+    GenericRecord empty = GenericRecord.create(alone);
+    return value -> {
+      GenericRecord row = empty.copy();
+      row.set(0, value);
+      return matches.test(row);
+    };
+  }
+
   /** The column, or a failure that lists those that there are. */
   public static Types.NestedField column(Schema schema, String name) {
     Types.NestedField field = schema.findField(name);
@@ -111,7 +146,7 @@ public final class Conditions {
     if (test.matches()) {
       Expression.Operation operation =
           test.group(2) == null ? Expression.Operation.IS_NULL : Expression.Operation.NOT_NULL;
-      add(schema, new Term(column(schema, test.group(1)).fieldId(), operation, ""));
+      add(schema, new Term(column(schema, test.group(1)), operation, ""));
       return;
     }
     Matcher parts = COMPARISON.matcher(condition);
@@ -151,7 +186,7 @@ public final class Conditions {
           case ">" -> Expression.Operation.GT;
           default -> Expression.Operation.GT_EQ;
         };
-    add(schema, new Term(column(schema, name).fieldId(), operation, value));
+    add(schema, new Term(column(schema, name), operation, value));
   }
 
   private void add(Schema schema, Term term) {
@@ -174,7 +209,7 @@ public final class Conditions {
     // As in SQL, no comparison is true of a null.
     filter = Expressions.and(filter, Expressions.notNull(name));
     try {
-      Literal<?> literal = literal(type, value);
+      Literal<?> literal = literal(term.ofFloat() ? Types.FloatType.get() : type, value);
       switch (type.typeId()) {
         case FLOAT, DOUBLE, UUID ->
             comparisons.add(new Comparison(column.fieldId(), operation, literal.value()));

@@ -1,7 +1,9 @@
 package dev.firth.upkeep;
 
 import dev.firth.rows.StreamLayout;
+import dev.firth.store.Storage;
 import dev.firth.tables.Conditions;
+import dev.firth.tables.DataKey;
 import dev.firth.tables.Definition;
 import dev.firth.tables.TableFiles.LiveFile;
 import dev.firth.tables.manifest.Entry;
@@ -10,17 +12,21 @@ import dev.firth.tables.rules.StreamRules;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import org.apache.iceberg.Accessor;
+import java.util.stream.Stream;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.StructLike;
-import org.apache.iceberg.data.InternalRecordWrapper;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
+import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.types.TypeUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that an erasure removes: those that meet its condition, unless they were streamed after
@@ -33,7 +39,11 @@ final class ErasedRows {
   /** Empty if the table takes no streams. */
   private final List<Long> ends;
 
-  private final Conditions conditions;
+  private final @Nullable NameMapping mapping;
+
+  /** By field ID, what the condition asks of a value. */
+  private final Map<Integer, Predicate<@Nullable Object>> tests = new LinkedHashMap<>();
+
   private final Schema columns;
   private final InclusiveMetricsEvaluator bounds;
 
@@ -64,40 +74,106 @@ final class ErasedRows {
             .map(schema -> TypeUtil.select(schema, ids))
             .orElseThrow(
                 () -> new ObstacleException("The table has lost a column of the condition"));
-    this.conditions = Conditions.of(columns, terms);
+    this.mapping = FileFields.mappingOf(table);
+    Conditions conditions = Conditions.of(columns, terms);
+    terms.forEach(
+        term ->
+            tests.computeIfAbsent(term.fieldId(), id -> conditions.matcher(columns.findField(id))));
     this.bounds = new InclusiveMetricsEvaluator(columns, conditions.filter());
   }
 
-  /** False only if the file's bounds show that it has none of the rows. */
-  boolean mayBeIn(LiveFile live) {
+  /**
+   * False only if the file's bounds show that it has none of the rows. Other writers' bounds may be
+   * false or in another unit, so they count only for a file that a node cannot read.
+   */
+  boolean mayBeIn(LiveFile live, Storage storage) {
+    String uri = live.file().location();
+    if (DataKey.parse(storage.uri(table.dataPrefix()), uri).isEmpty()
+        && live.file().format() == FileFormat.PARQUET
+        && storage.key(uri).isPresent()) {
+      return true;
+    }
     Entry entry = new Entry(0, live.sequence(), live.sequence(), live.file());
     return bounds.eval(
         SoundBounds.of(entry, columns, table.specWithItsColumns(live.file().specId())).file());
   }
 
-  /** The positions of the rows in a file of this sequence number. */
-  CompletableFuture<BitSet> positionsIn(ParquetObject file, long sequence) {
-    Predicate<StructLike> matches = conditions.matcher(columns);
-    Predicate<StructLike> erased =
-        sequence <= cutSequence || ends.isEmpty() ? matches : matches.and(beforeCut());
-    InternalRecordWrapper comparable = new InternalRecordWrapper(columns.asStruct());
-    BitSet positions = new BitSet();
-    return file.scan(
-            columns,
-            conditions.filter(),
-            (row, position) -> positions.set(position, erased.test(comparable.wrap(row))))
-        .thenApply(_ -> positions);
+  /** Whether the rows may have these values, which are by field ID. */
+  boolean mayHave(Map<Integer, Object> constants) {
+    return constants.entrySet().stream()
+        .allMatch(one -> tests.getOrDefault(one.getKey(), _ -> true).test(one.getValue()));
+  }
+
+  /**
+   * The positions of the rows in a file of this sequence number.
+   *
+   * @param constants its partition's values, which pass {@link #mayHave}. Engines read them in
+   *     place of its columns.
+   */
+  CompletableFuture<BitSet> positionsIn(
+      ParquetObject file, Map<Integer, Object> constants, long sequence) {
+    CompletableFuture<BitSet> matching = CompletableFuture.completedFuture(file.positions());
+    for (var test : tests.entrySet()) {
+      if (!constants.containsKey(test.getKey())) {
+        matching =
+            matching.thenCompose(
+                positions ->
+                    select(
+                        file, test.getKey(), positions, (value, _) -> test.getValue().test(value)));
+      }
+    }
+    return sequence <= cutSequence || ends.isEmpty()
+        ? matching
+        : matching.thenCompose(positions -> beforeCut(file, positions));
   }
 
   /** After a doubling, bucket b + N goes on from the offset at which b ended. */
-  private Predicate<StructLike> beforeCut() {
-    Accessor<StructLike> buckets =
-        columns.accessorForField(columns.findField(StreamLayout.BUCKET_COLUMN).fieldId());
-    Accessor<StructLike> offsets =
-        columns.accessorForField(columns.findField(StreamLayout.OFFSET_COLUMN).fieldId());
-    return row ->
-        !(buckets.get(row) instanceof Integer bucket
-            && offsets.get(row) instanceof Long offset
-            && offset >= ends.get(Math.floorMod(bucket, ends.size())));
+  private CompletableFuture<BitSet> beforeCut(ParquetObject file, BitSet positions) {
+    int bucketId = columns.findField(StreamLayout.BUCKET_COLUMN).fieldId();
+    int offsetId = columns.findField(StreamLayout.OFFSET_COLUMN).fieldId();
+    // One set for each bit of a bucket's number takes far less room than a number for each row.
+    List<BitSet> bucketBits =
+        Stream.generate(BitSet::new)
+            .limit(Integer.SIZE - Integer.numberOfLeadingZeros(ends.size()))
+            .toList();
+    BiPredicate<@Nullable Object, Integer> noteBucket =
+        (value, position) -> {
+          int bucket = value == null ? 0 : Math.floorMod((int) value, ends.size());
+          for (int bit = 0; bit < bucketBits.size(); bit++) {
+            bucketBits.get(bit).set(position, ((bucket >> bit) & 1) == 1);
+          }
+          return value != null;
+        };
+    BiPredicate<@Nullable Object, Integer> isLater =
+        (value, position) -> {
+          int bucket = 0;
+          for (int bit = 0; bit < bucketBits.size(); bit++) {
+            bucket |= bucketBits.get(bit).get(position) ? 1 << bit : 0;
+          }
+          return value instanceof Long offset && offset >= ends.get(bucket);
+        };
+    return select(file, bucketId, positions, noteBucket)
+        .thenCompose(streamed -> select(file, offsetId, streamed, isLater))
+        .thenApply(
+            later -> {
+              positions.andNot(later);
+              return positions;
+            });
+  }
+
+  /** Those of the positions at which a field's value passes a test. */
+  private CompletableFuture<BitSet> select(
+      ParquetObject file,
+      int fieldId,
+      BitSet positions,
+      BiPredicate<@Nullable Object, Integer> test) {
+    BitSet passed = new BitSet();
+    return file.scan(
+            columns,
+            mapping,
+            fieldId,
+            positions,
+            (value, position) -> passed.set(position, test.test(value, position)))
+        .thenApply(_ -> passed);
   }
 }

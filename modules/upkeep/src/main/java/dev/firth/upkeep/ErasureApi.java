@@ -172,8 +172,9 @@ final class ErasureApi implements ApiHandler {
           ErrorCode.CONFLICT,
           "The table already has " + ErasureMark.MAX_OPEN + " erasures under way");
     }
+    List<Conditions.Term> written = terms.stream().map(Conditions.Term::asWritten).toList();
     String digest =
-        DigestUtils.sha256Hex(Json.write(List.of(version.table().ref().uuid(), id, terms)));
+        DigestUtils.sha256Hex(Json.write(List.of(version.table().ref().uuid(), id, written)));
     Erasure first =
         new Erasure(
             Erasure.FORMAT,

@@ -155,7 +155,8 @@ final class ErasurePass {
             version,
             manifest,
             Collectors.filtering(
-                rows::mayBeIn, Collectors.mapping(LiveFile::withoutMetrics, Collectors.toList())))
+                live -> rows.mayBeIn(live, context.storage()),
+                Collectors.mapping(LiveFile::withoutMetrics, Collectors.toList())))
         .thenAccept(
             found ->
                 found.stream()

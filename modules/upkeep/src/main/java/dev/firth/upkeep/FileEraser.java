@@ -2,32 +2,45 @@ package dev.firth.upkeep;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.firth.imports.footer.FooterMetrics;
+import dev.firth.imports.pages.PageReads;
+import dev.firth.imports.standard.FileLayout;
 import dev.firth.runtime.Gate;
+import dev.firth.runtime.Loop;
 import dev.firth.runtime.MemoryUse;
 import dev.firth.store.Listed;
+import dev.firth.tables.DataKey;
 import dev.firth.tables.Definition;
 import dev.firth.tables.TableFiles.LiveFile;
 import dev.firth.tables.TableFiles.NewFile;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Waves;
 import dev.firth.tables.manifest.DeleteEntry;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.data.IdentityPartitionConverters;
-import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.expressions.Expressions;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
 
 /** Finds an erasure's rows in data files, and uploads copies without them. One serves a node. */
 final class FileEraser {
+  private static final long MAX_COPY_BYTES = 512 << 20;
+
   private static final Schema POSITIONS =
       new Schema(MetadataColumns.DELETE_FILE_PATH, MetadataColumns.DELETE_FILE_POS);
 
@@ -42,31 +55,39 @@ final class FileEraser {
   private final Merger merger;
   private final ParquetObject.Source source;
 
-  /** A {@link RecordCopier} holds its output on the heap, so one runs at a time. */
+  /** A delete file is opened while its data file is, so the two must not wait for the same room. */
+  private final ParquetObject.Source sourceOfDeletes;
+
+  /** A {@link FileCopier} holds its output on the heap, so one runs at a time. */
   private final Gate copying = new Gate(1);
+
+  private final long copyBytes;
 
   FileEraser(Context context, Merger merger) {
     this.context = context;
     this.merger = merger;
-    long readBytes = Math.min(1 << 30, MemoryUse.ERASURES.limit(context.loop().heap().heapBytes()));
-    this.source = new ParquetObject.Source(context, new MergeReads(context), new Gate(readBytes));
-    // The reader copies what it has fetched.
-    context.loop().heap().watch(MemoryUse.ERASURES, () -> 2 * source.memory().used());
+    long heapBytes = context.loop().heap().heapBytes();
+    this.copyBytes = Math.min(MAX_COPY_BYTES, MemoryUse.ERASURES.limit(heapBytes));
+    MergeReads reads = new MergeReads(context);
+    PageReads pages = new PageReads(context.loop(), MemoryUse.ERASURES, heapBytes);
+    this.source = new ParquetObject.Source(context, reads, pages, new Gate(copyBytes / 2));
+    this.sourceOfDeletes = new ParquetObject.Source(context, reads, pages, new Gate(copyBytes / 8));
   }
 
   /**
    * Whether a file that is in no version may have any of the rows. Position deletes count, since
    * the paths in them have partitions' values.
    */
-  CompletableFuture<Boolean> holdsAny(Definition table, Listed object, ErasedRows rows) {
-    return ParquetObject.open(
-            source, table, context.storage().uri(object.key()), object.size(), Map.of())
-        .thenCompose(
-            file ->
-                file.hasPositionDeletes()
-                    ? completedFuture(true)
-                    : rows.positionsIn(file, Long.MAX_VALUE)
-                        .thenApply(positions -> !positions.isEmpty()));
+  CompletableFuture<Boolean> holdsAny(Listed object, ErasedRows rows) {
+    return ParquetObject.use(
+        source,
+        context.storage().uri(object.key()),
+        object.size(),
+        file ->
+            file.hasPositionDeletes()
+                ? completedFuture(true)
+                : rows.positionsIn(file, Map.of(), Long.MAX_VALUE)
+                    .thenApply(positions -> !positions.isEmpty()));
   }
 
   /** Answers with nothing if the file has none of the rows. Uploads are added to the job's keys. */
@@ -74,19 +95,23 @@ final class FileEraser {
       Merger.Job job, LiveFile live, ErasedRows rows, List<DeleteEntry> deletes) {
     Definition table = job.table();
     DataFile data = live.file();
-    return ParquetObject.open(
-            source, table, data.location(), data.fileSizeInBytes(), constants(table, data))
-        .thenCompose(
-            file ->
-                rows.positionsIn(file, live.sequence())
-                    .thenCompose(
-                        erased ->
-                            erased.isEmpty()
-                                ? completedFuture(Optional.empty())
-                                : deletedPositions(table, live, deletes)
-                                    .thenCompose(
-                                        deleted -> replace(job, live, file, erased, deleted))
-                                    .thenApply(Optional::of)));
+    Map<Integer, Object> constants = constants(table, data);
+    if (!rows.mayHave(constants)) {
+      return completedFuture(Optional.empty());
+    }
+    return ParquetObject.use(
+        source,
+        data.location(),
+        data.fileSizeInBytes(),
+        file ->
+            rows.positionsIn(file, constants, live.sequence())
+                .thenCompose(
+                    erased ->
+                        erased.isEmpty()
+                            ? completedFuture(Optional.empty())
+                            : deletedPositions(live, deletes)
+                                .thenCompose(deleted -> replace(job, live, file, erased, deleted))
+                                .thenApply(Optional::of)));
   }
 
   private CompletableFuture<Replaced> replace(
@@ -106,7 +131,7 @@ final class FileEraser {
 
   private CompletableFuture<List<NewFile>> copy(
       Merger.Job job, LiveFile live, ParquetObject file, BitSet omitted) {
-    if (omitted.cardinality() == live.file().recordCount()) {
+    if (omitted.cardinality() == file.rows()) {
       return completedFuture(List.of());
     }
     boolean streamed =
@@ -118,34 +143,116 @@ final class FileEraser {
             own ->
                 streamed && own.isPresent()
                     ? merger.copyWithout(job, live, own.get(), omitted).thenApply(List::of)
-                    : copying.run(
-                        1, () -> new RecordCopier(context, job, live.file()).copy(file, omitted)));
+                    : copying.run(1, () -> copyForeign(job, live.file(), file, omitted)));
+  }
+
+  private CompletableFuture<List<NewFile>> copyForeign(
+      Merger.Job job, DataFile original, ParquetObject file, BitSet omitted) {
+    Loop loop = context.loop();
+    BitSet kept = file.positions();
+    kept.andNot(omitted);
+    List<Schema> schemas =
+        job.table().schemas().values().stream()
+            .sorted(Comparator.comparingInt(Schema::schemaId).reversed())
+            .toList();
+    List<NewFile> copies = new ArrayList<>();
+    Supplier<CompletableFuture<Void>> copy =
+        () ->
+            loop.background(
+                    () ->
+                        FileFields.select(
+                            file.schema(), schemas, FileFields.mappingOf(job.table()), _ -> true))
+                .thenCompose(
+                    columns ->
+                        new FileCopier(
+                                loop,
+                                file,
+                                columns,
+                                kept,
+                                copyBytes,
+                                layout -> upload(job, original, layout).thenAccept(copies::add))
+                            .copy(original.fileSizeInBytes()));
+    return loop.heap()
+        .runWhenRoom(loop, MemoryUse.ERASURES, copyBytes, copy)
+        .thenApply(_ -> copies);
+  }
+
+  /** The name marks the file as full, since compaction reads only what Firth's encoder wrote. */
+  private CompletableFuture<NewFile> upload(Merger.Job job, DataFile original, FileLayout copy) {
+    String key = DataKey.fresh(job.table().dataPrefix(), context.loop(), job.incarnation(), true);
+    job.keys().add(key);
+    return context
+        .loop()
+        .background(() -> Unpooled.wrappedBuffer(copy.bytes().toArray(ByteBuffer[]::new)))
+        .thenCompose(
+            bytes -> {
+              NewFile entry =
+                  entry(
+                      job.table(),
+                      original,
+                      context.storage().uri(key),
+                      bytes.readableBytes(),
+                      copy.footer());
+              return context.storage().put(key, bytes).thenApply(_ -> entry);
+            });
+  }
+
+  private static NewFile entry(
+      Definition table, DataFile original, String uri, long size, FileMetaData footer) {
+    PartitionSpec spec = table.specWithItsColumns(original.specId());
+    return NewFile.of(
+        spec,
+        DataFiles.builder(spec)
+            .withPath(uri)
+            .withFormat(FileFormat.PARQUET)
+            .withFileSizeInBytes(size)
+            .withPartition(original.partition())
+            .withMetrics(FooterMetrics.of(footer, table.schema()))
+            .withSplitOffsets(
+                footer.getRow_groups().stream().map(RowGroup::getFile_offset).toList())
+            .build());
   }
 
   /** Delete files name a data file by its URI, so they would not apply to its copy. */
-  private CompletableFuture<BitSet> deletedPositions(
-      Definition table, LiveFile live, List<DeleteEntry> deletes) {
-    String uri = live.file().location();
-    Expression filter = Expressions.equal(MetadataColumns.DELETE_FILE_PATH.name(), uri);
+  private CompletableFuture<BitSet> deletedPositions(LiveFile live, List<DeleteEntry> deletes) {
+    DataFile data = live.file();
     BitSet positions = new BitSet();
     return Waves.each(
-            deletes.stream().filter(delete -> delete.mayApplyTo(uri, live.sequence())).toList(),
+            deletes.stream()
+                .filter(delete -> delete.mayApplyTo(data.location(), live.sequence()))
+                .toList(),
             1,
             delete ->
-                ParquetObject.open(source, table, delete.uri(), delete.bytes(), Map.of())
-                    .thenCompose(
-                        file ->
-                            file.scan(
-                                POSITIONS,
-                                filter,
-                                (row, _) -> {
-                                  long position = row.get(1, Long.class);
-                                  if (uri.equals(row.get(0))
-                                      && position < live.file().recordCount()) {
-                                    positions.set((int) position);
-                                  }
-                                })))
+                ParquetObject.use(
+                    sourceOfDeletes,
+                    delete.uri(),
+                    delete.bytes(),
+                    file -> addDeleted(file, data, positions)))
         .thenApply(_ -> positions);
+  }
+
+  private static CompletableFuture<Void> addDeleted(
+      ParquetObject deletes, DataFile data, BitSet positions) {
+    BitSet applying = new BitSet();
+    return deletes
+        .scan(
+            POSITIONS,
+            null,
+            MetadataColumns.DELETE_FILE_PATH.fieldId(),
+            deletes.positions(),
+            (path, row) -> applying.set(row, data.location().equals(path)))
+        .thenCompose(
+            _ ->
+                deletes.scan(
+                    POSITIONS,
+                    null,
+                    MetadataColumns.DELETE_FILE_POS.fieldId(),
+                    applying,
+                    (value, _) -> {
+                      if (value instanceof Long position && position < data.recordCount()) {
+                        positions.set(position.intValue());
+                      }
+                    }));
   }
 
   /** A file that an engine has added may leave out the columns of its identity partition. */
@@ -156,10 +263,7 @@ final class FileEraser {
       PartitionField field = spec.fields().get(i);
       if (field.transform().isIdentity()
           && file.partition().get(i, Object.class) instanceof Object value) {
-        values.put(
-            field.sourceId(),
-            IdentityPartitionConverters.convertConstant(
-                spec.schema().findType(field.sourceId()), value));
+        values.put(field.sourceId(), value);
       }
     }
     return values;

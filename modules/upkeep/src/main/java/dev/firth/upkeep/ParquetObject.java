@@ -1,269 +1,244 @@
 package dev.firth.upkeep;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.firth.imports.footer.Footers;
+import dev.firth.imports.footer.Misfit;
+import dev.firth.imports.footer.StoredValues;
+import dev.firth.imports.pages.ChunkDecoder;
+import dev.firth.imports.pages.PageReads;
+import dev.firth.imports.pages.PageWalk;
+import dev.firth.imports.standard.StandardColumn;
 import dev.firth.rows.parquet.ParquetFile;
 import dev.firth.rows.parquet.StoredFile;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
-import dev.firth.tables.Definition;
-import dev.firth.tables.head.Waves;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
+import dev.firth.runtime.Loop;
+import dev.firth.runtime.MemoryUse;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.data.Record;
-import org.apache.iceberg.data.parquet.GenericParquetReaders;
-import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.io.CloseableIterable;
-import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.mapping.NameMapping;
-import org.apache.iceberg.mapping.NameMappingParser;
-import org.apache.iceberg.parquet.Parquet;
-import org.apache.iceberg.parquet.ParquetMetricsRowGroupFilter;
-import org.apache.iceberg.parquet.ParquetSchemaUtil;
-import org.apache.parquet.format.Util;
-import org.apache.parquet.format.converter.ParquetMetadataConverter;
-import org.apache.parquet.hadoop.metadata.BlockMetaData;
-import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
-import org.apache.parquet.hadoop.metadata.ParquetMetadata;
-import org.apache.parquet.schema.MessageType;
-import org.apache.parquet.schema.Type;
+import org.apache.iceberg.types.Type;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Parquet file of any writer, read from the store with Iceberg's reader. It fetches only the row
- * groups and columns that a scan needs, a few at a time.
+ * A Parquet file of any writer, read from the store by the rules of imports, a few pages at a time.
+ * The statistics in its footer are not used, since they may be false.
  */
 final class ParquetObject {
-  /** Neighbouring row groups are read together up to this size. */
-  private static final long SLICE_BYTES = 8 << 20;
-
-  /** Iceberg's reader takes in all of a file of up to this size. */
-  private static final long WHOLE_BYTES = 1 << 20;
+  /** A smaller file is read whole, in one request. */
+  private static final int TAIL_BYTES = 128 << 10;
 
   /**
-   * What all of a node's scans share.
+   * What a node's open files share.
    *
-   * @param memory bounds the bytes that they have fetched, which the reader copies once more
+   * @param footers bounds the memory of their parsed footers
    */
-  record Source(Context context, MergeReads reads, Gate memory) {}
+  record Source(Context context, MergeReads reads, PageReads pages, Gate footers) {}
 
-  /** Consecutive row groups, and the position of their first row. */
-  record Slice(List<BlockMetaData> groups, int firstRow) {
-    long bytes() {
-      return groups.stream().mapToLong(BlockMetaData::getCompressedSize).sum();
-    }
-
-    long endRow() {
-      return firstRow + groups.stream().mapToLong(BlockMetaData::getRowCount).sum();
+  /** A row group, and the position in the file of its first row. */
+  record Group(RowGroup metadata, int firstRow, int rows) {
+    /** Those of a file's positions that lie in it, counted from its start. */
+    BitSet within(BitSet positions) {
+      return positions.get(firstRow, firstRow + rows);
     }
   }
 
-  private record Range(long start, long end) {}
+  /** What one row group has of one column. */
+  record Chunk(Group group, StandardColumn column, ColumnMetaData metadata, ChunkDecoder decoder) {}
 
   private final Source source;
   private final String uri;
   private final long size;
   private final byte[] tail;
-  private final ParquetMetadata footer;
-  private final @Nullable NameMapping mapping;
-  private final MessageType type;
-  private final Map<Integer, ?> constants;
+  private final FileMetaData footer;
+  private final List<Group> groups = new ArrayList<>();
+  private final int rows;
 
-  private ParquetObject(
-      Source source,
-      Definition table,
-      String uri,
-      long size,
-      byte[] tail,
-      Map<Integer, ?> constants)
-      throws IOException {
+  private ParquetObject(Source source, String uri, long size, byte[] tail) {
     this.source = source;
     this.uri = uri;
     this.size = size;
     this.tail = tail;
-    this.constants = constants;
-    long footerBytes = StoredFile.footerBytes(tail);
-    if (footerBytes > tail.length) {
-      throw new ObstacleException(uri + " is missing, or is not a whole Parquet file");
+    this.footer = Footers.parse(tail, size);
+    long leaves = footer.getSchema().stream().skip(1).filter(e -> e.getNum_children() == 0).count();
+    int row = 0;
+    for (RowGroup group : footer.getRow_groups()) {
+      if (group.getNum_rows() > Integer.MAX_VALUE - row) {
+        throw new Misfit("it has over %d rows", Integer.MAX_VALUE);
+      } else if (group.getNum_rows() > 0) {
+        if (group.getColumnsSize() != leaves) {
+          throw new Misfit("a row group does not have the schema's columns");
+        }
+        groups.add(new Group(group, row, (int) group.getNum_rows()));
+        row += groups.getLast().rows;
+      }
     }
-    this.footer =
-        new ParquetMetadataConverter()
-            .fromParquetMetadata(
-                Util.readFileMetaData(
-                    new ByteArrayInputStream(
-                        tail, tail.length - (int) footerBytes, (int) footerBytes)));
-    String names = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
-    this.mapping = names == null ? null : NameMappingParser.fromJson(names);
-    MessageType stored = footer.getFileMetaData().getSchema();
-    this.type =
-        ParquetSchemaUtil.hasIds(stored)
-            ? stored
-            : mapping != null
-                ? ParquetSchemaUtil.applyNameMapping(stored, mapping)
-                : ParquetSchemaUtil.addFallbackIds(stored);
+    this.rows = row;
   }
 
   /**
-   * Reads the footer. This and every scan fail with an {@link ObstacleException} if the file cannot
-   * be decoded.
-   *
-   * @param constants by field ID, the values of columns that the file may leave to its partition
+   * Reads the footer, and holds its memory until the work has ended. Fails with an {@link
+   * ObstacleException} if the file cannot be read.
    */
-  static CompletableFuture<ParquetObject> open(
-      Source source, Definition table, String uri, long size, Map<Integer, ?> constants) {
+  static <T> CompletableFuture<T> use(
+      Source source, String uri, long size, Function<ParquetObject, CompletableFuture<T>> work) {
     if (source.context.storage().key(uri).isEmpty()) {
       return failedFuture(new ObstacleException(uri + " lies outside the cluster's store"));
     }
+    return tail(source, uri, size, (int) Math.min(size, TAIL_BYTES))
+        .thenCompose(first -> use(source, uri, size, first, work))
+        .exceptionallyCompose(
+            error ->
+                failedFuture(
+                    // An obstacle is stored, so it must not quote a row.
+                    Futures.cause(error) instanceof Misfit misfit
+                        ? new ObstacleException(uri + " cannot be read: " + misfit.summary())
+                        : error));
+  }
+
+  private static <T> CompletableFuture<T> use(
+      Source source,
+      String uri,
+      long size,
+      byte[] first,
+      Function<ParquetObject, CompletableFuture<T>> work) {
+    Loop loop = source.context.loop();
+    int needed = Footers.tailBytes(first, size);
+    long memory = (long) needed * Footers.PARSED_BYTES_PER_BYTE;
+    Supplier<CompletableFuture<T>> open =
+        () ->
+            (needed > first.length ? tail(source, uri, size, needed) : completedFuture(first))
+                .thenCompose(
+                    tail -> loop.background(() -> new ParquetObject(source, uri, size, tail)))
+                .thenCompose(work);
+    return source.footers.run(
+        memory, () -> loop.heap().runWhenRoom(loop, MemoryUse.ERASURES, memory, open));
+  }
+
+  private static CompletableFuture<byte[]> tail(Source source, String uri, long size, int length) {
     return source
         .reads
-        .tail(uri, size)
-        .thenCompose(
-            tail ->
-                decode(
-                    source,
-                    uri,
-                    () -> new ParquetObject(source, table, uri, size, tail, constants)));
+        .range(uri, size, size - length, length)
+        .thenApply(
+            bytes -> {
+              if (bytes.length != length) {
+                throw new Misfit("it is missing, or has been cut short");
+              }
+              return bytes;
+            });
+  }
+
+  int rows() {
+    return rows;
+  }
+
+  /** The positions of all its rows. */
+  BitSet positions() {
+    BitSet all = new BitSet(rows);
+    all.set(0, rows);
+    return all;
+  }
+
+  List<Group> groups() {
+    return groups;
   }
 
   boolean hasPositionDeletes() {
-    return type.getFields().stream()
-        .map(Type::getId)
-        .anyMatch(id -> id != null && id.intValue() == MetadataColumns.DELETE_FILE_PATH.fieldId());
+    return footer.getSchema().stream()
+        .anyMatch(e -> e.getField_id() == MetadataColumns.DELETE_FILE_PATH.fieldId());
   }
 
   /** The file as compaction reads it, if Firth's own encoder wrote it. */
   Optional<StoredFile> asStoredFile() {
-    return ParquetFile.CREATED_BY.equals(footer.getFileMetaData().getCreatedBy())
+    return ParquetFile.CREATED_BY.equals(footer.getCreated_by())
         ? Optional.of(new StoredFile(tail, size))
         : Optional.empty();
   }
 
+  /** In Parquet's depth-first form. */
+  List<SchemaElement> schema() {
+    return footer.getSchema();
+  }
+
+  Chunk chunk(Group group, FileFields.Selection selection, int column) {
+    StandardColumn standard = selection.schema().columns().get(column);
+    return new Chunk(
+        group,
+        standard,
+        group.metadata.getColumns().get(selection.leaves().get(column)).getMeta_data(),
+        standard.decoder(List.of(), footer.getCreated_by()));
+  }
+
   /**
-   * Passes on, off the loop, the rows and positions of all row groups that the filter may match.
+   * Passes on, off the loop, a field's value in Iceberg's internal form at each of the positions.
+   * The field lies in no list or map. If the file lacks it, its values are null.
    */
-  CompletableFuture<Void> scan(Schema columns, Expression filter, ObjIntConsumer<Record> action) {
-    return decode(source, uri, () -> slices(columns, filter))
-        .thenCompose(slices -> Waves.each(slices, 1, slice -> scan(slice, columns, action)));
-  }
-
-  /** The row groups that the filter may match. */
-  List<Slice> slices(Schema columns, Expression filter) {
-    boolean inFile = Collections.disjoint(constants.keySet(), columns.idToName().keySet());
-    var bounds =
-        new ParquetMetricsRowGroupFilter(columns, inFile ? filter : Expressions.alwaysTrue());
-    List<Slice> slices = new ArrayList<>();
-    int row = 0;
-    for (BlockMetaData group : footer.getBlocks()) {
-      if (bounds.shouldRead(type, group)) {
-        if (slices.isEmpty()
-            || slices.getLast().endRow() != row
-            || slices.getLast().bytes() + group.getCompressedSize() > SLICE_BYTES) {
-          slices.add(new Slice(new ArrayList<>(), row));
-        }
-        slices.getLast().groups.add(group);
-      }
-      row = Math.toIntExact(row + group.getRowCount());
-    }
-    return slices;
-  }
-
-  CompletableFuture<Void> scan(Slice slice, Schema columns, ObjIntConsumer<Record> action) {
-    List<Range> ranges = size <= WHOLE_BYTES ? List.of(new Range(0, size)) : ranges(slice, columns);
-    long bytes = ranges.stream().mapToLong(range -> range.end - range.start).sum();
-    if (bytes > source.memory.limit()) {
-      return failedFuture(
-          new ObstacleException(
-              "%s has a row group of %d MiB, and the node can read %d. Give the nodes more memory, or rewrite the file with an engine"
-                  .formatted(uri, bytes >> 20, source.memory.limit() >> 20)));
-    }
-    FetchedRanges input = new FetchedRanges(uri, size, tail);
-    return source.memory.run(
-        bytes,
-        () ->
-            Futures.each(ranges, range -> fetch(range, input))
-                .thenCompose(_ -> decode(source, uri, () -> read(input, slice, columns, action)))
-                .thenAccept(
-                    end -> {
-                      if (end != slice.endRow()) {
-                        throw new ObstacleException(
-                            uri + " does not have the rows that its footer lists");
-                      }
-                    }));
-  }
-
-  private CompletableFuture<Void> fetch(Range range, FetchedRanges input) {
-    return range.start >= size - tail.length
-        ? Futures.done()
-        : source
-            .reads
-            .range(uri, size, range.start, (int) (range.end - range.start))
-            .thenAccept(bytes -> input.add(range.start, bytes));
-  }
-
-  /** Where the chunks of these top-level columns lie. */
-  private List<Range> ranges(Slice slice, Schema columns) {
-    List<Range> ranges = new ArrayList<>();
-    for (BlockMetaData group : slice.groups) {
-      for (ColumnChunkMetaData chunk : group.getColumns()) {
-        var id = type.getType(chunk.getPath().toArray()[0]).getId();
-        if (id != null && columns.findField(id.intValue()) != null) {
-          long start = chunk.getStartingPos();
-          boolean joins = !ranges.isEmpty() && ranges.getLast().end == start;
-          ranges.add(
-              new Range(joins ? ranges.removeLast().start : start, start + chunk.getTotalSize()));
-        }
-      }
-    }
-    return ranges;
-  }
-
-  /** Returns the position after the last row. The reader picks row groups by their midpoints. */
-  private long read(InputFile input, Slice slice, Schema columns, ObjIntConsumer<Record> action)
-      throws IOException {
-    long start = slice.groups.getFirst().getStartingPos();
-    BlockMetaData last = slice.groups.getLast();
-    int position = slice.firstRow;
-    try (CloseableIterable<Record> rows =
-        Parquet.read(input)
-            .project(columns)
-            .split(start, last.getStartingPos() + last.getCompressedSize() - start)
-            .withNameMapping(mapping)
-            .createReaderFunc(file -> GenericParquetReaders.buildReader(columns, file, constants))
-            .build()) {
-      for (Record row : rows) {
-        action.accept(row, position++);
-      }
-    }
-    return position;
-  }
-
-  /** A library's message may quote a row, so the obstacle, which is stored, gives only its type. */
-  private static <T> CompletableFuture<T> decode(Source source, String uri, Callable<T> step) {
+  CompletableFuture<Void> scan(
+      Schema schema,
+      @Nullable NameMapping mapping,
+      int fieldId,
+      BitSet positions,
+      ObjIntConsumer<@Nullable Object> action) {
     return source
         .context
         .loop()
         .background(
             () -> {
-              try {
-                return step.call();
-              } catch (ObstacleException e) {
-                throw e;
-              } catch (IOException | RuntimeException e) {
-                throw new ObstacleException(
-                    "%s cannot be decoded (%s)".formatted(uri, e.getClass().getSimpleName()), e);
+              var selection =
+                  FileFields.select(schema(), List.of(schema), mapping, id -> id == fieldId);
+              if (selection.leaves().isEmpty()) {
+                positions.stream().forEach(position -> action.accept(null, position));
+                return List.<ChunkValues>of();
               }
-            });
+              return groups.stream()
+                  .filter(group -> !group.within(positions).isEmpty())
+                  .map(
+                      group ->
+                          scanner(
+                              chunk(group, selection, 0),
+                              schema.findType(fieldId),
+                              positions,
+                              action))
+                  .toList();
+            })
+        .thenCompose(this::visit);
+  }
+
+  private static ChunkValues scanner(
+      Chunk chunk, Type type, BitSet positions, ObjIntConsumer<@Nullable Object> action) {
+    return new ChunkValues(
+        chunk, chunk.group.within(positions), PageWalk.Position.startOf(chunk.metadata)) {
+      @Override
+      void take(int row, @Nullable Object value, int repetition, int definition) {
+        action.accept(
+            value == null ? null : StoredValues.internal(type, value), chunk.group.firstRow + row);
+      }
+    };
+  }
+
+  CompletableFuture<Void> visit(List<? extends PageWalk.Visitor> visitors) {
+    return source.pages.visit(this::read, visitors);
+  }
+
+  private CompletableFuture<byte[]> read(long offset, int length) {
+    long inTail = offset - (size - tail.length);
+    return inTail >= 0
+        ? completedFuture(Arrays.copyOfRange(tail, (int) inTail, (int) inTail + length))
+        : source.reads.range(uri, size, offset, length);
   }
 }

@@ -24,11 +24,13 @@ public final class FooterMetrics {
 
   private FooterMetrics() {}
 
-  /**
-   * Takes the field IDs of the footer's leaves, in order. Those that the schema lacks get no
-   * metrics.
-   */
-  public static Metrics of(FileMetaData footer, List<Integer> ids, Schema schema) {
+  /** For a file with field IDs. Columns that the schema lacks get no metrics. */
+  public static Metrics of(FileMetaData footer, Schema schema) {
+    List<Integer> ids =
+        footer.getSchema().stream()
+            .filter(SchemaElement::isSetType)
+            .map(SchemaElement::getField_id)
+            .toList();
     return metrics(footer, schema, summaries(footer, ids, schema, _ -> false));
   }
 

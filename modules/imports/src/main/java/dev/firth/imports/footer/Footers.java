@@ -17,6 +17,9 @@ public final class Footers {
   /** A first read of this size holds most footers whole. */
   public static final int FIRST_READ_BYTES = 32 << 10;
 
+  /** A parsed footer takes up to this many times its bytes. */
+  public static final int PARSED_BYTES_PER_BYTE = 32;
+
   public static final String MAGIC = "PAR1";
   public static final String ENCRYPTED_MAGIC = "PARE";
 

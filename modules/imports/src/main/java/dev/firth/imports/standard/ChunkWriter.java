@@ -76,9 +76,9 @@ public final class ChunkWriter {
     }
   }
 
-  /** The memory that its pages take, with the one that is not yet compressed. */
+  /** The memory that it needs. The open page is held four times over while it is compressed. */
   public long bytes() {
-    return writer.getBufferedSizeInMemory();
+    return pages.getMemSize() + 4 * (writer.getBufferedSizeInMemory() - pages.getMemSize());
   }
 
   /** It must have been given a value. */

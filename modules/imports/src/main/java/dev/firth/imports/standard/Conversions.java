@@ -71,7 +71,8 @@ public final class Conversions {
                   .filter(own -> TypeUtil.isPromotionAllowed(own, type.asPrimitiveType()))
                   .isPresent()
               && ParquetTypes.holds(leaf, ((Types.DecimalType) type).precision());
-      case LONG -> leaf.getType() == INT64;
+      case INTEGER -> !usesSignBit(leaf);
+      case LONG -> leaf.getType() == INT64 && !usesSignBit(leaf);
       // Bytes must be read to show that they are text.
       case STRING -> logical != null;
       default -> true;
@@ -93,13 +94,14 @@ public final class Conversions {
     }
     return switch (column.type().typeId()) {
       case BOOLEAN -> ColumnReader::getBoolean;
-      case INTEGER -> ColumnReader::getInteger;
+      case INTEGER ->
+          usesSignBit(leaf) ? from -> (int) signless(from.getInteger()) : ColumnReader::getInteger;
       case DATE -> oldCalendar ? from -> sameDay(from.getInteger()) : ColumnReader::getInteger;
       case LONG ->
           switch (leaf.getType()) {
             case INT32 -> from -> Integer.toUnsignedLong(from.getInteger());
             case INT96 -> from -> int96Nanos(bytes(from));
-            default -> ColumnReader::getLong;
+            default -> usesSignBit(leaf) ? from -> signless(from.getLong()) : ColumnReader::getLong;
           };
       case FLOAT ->
           logical == null
@@ -118,6 +120,22 @@ public final class Conversions {
       case STRING -> Conversions::text;
       default -> ColumnReader::getBinary;
     };
+  }
+
+  /** Whether it is an unsigned integer with all the bits of its physical type. */
+  static boolean usesSignBit(SchemaElement leaf) {
+    LogicalType logical = Annotations.of(leaf);
+    return logical != null
+        && logical.isSetINTEGER()
+        && !logical.getINTEGER().isIsSigned()
+        && logical.getINTEGER().getBitWidth() >= Integer.SIZE;
+  }
+
+  private static long signless(long bits) {
+    if (bits < 0) {
+      throw new Inexact("it is too large for a signed number of its width");
+    }
+    return bits;
   }
 
   private static ToLongFunction<ColumnReader> micros(

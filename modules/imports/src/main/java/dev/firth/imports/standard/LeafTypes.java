@@ -73,6 +73,23 @@ public final class LeafTypes {
     return alike ? column : nearest;
   }
 
+  /**
+   * The type of a leaf in a file that a table has already: the column's own, or one that readers
+   * widen to it. Nothing if the leaf holds another kind of value.
+   */
+  public static Optional<Type> readAs(SchemaElement leaf, Type column) {
+    if (!column.isPrimitiveType()) {
+      return Optional.empty();
+    }
+    // PyIceberg gives an unsigned integer a signed column of the same width.
+    Type type =
+        Conversions.usesSignBit(leaf) && column.equals(ParquetTypes.physical(leaf))
+            ? column
+            : towards(leaf, column);
+    return Optional.of(type)
+        .filter(found -> TypeUtil.isPromotionAllowed(found, column.asPrimitiveType()));
+  }
+
   /** Gives an element the physical type that Iceberg's specification has for this type. */
   public static SchemaElement store(SchemaElement element, Type type) {
     return switch (type) {
