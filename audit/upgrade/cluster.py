@@ -18,7 +18,7 @@ from pyiceberg.table import Table
 from audit.clients.http import PAST_ANY_PAUSE, Http, Reply
 from audit.cluster.local import Process, environment, free_ports
 from audit.cluster.target import Store, Target
-from audit.upgrade.releases import CURRENT, Release
+from audit.upgrade.releases import Release
 
 BUCKET, PREFIX = "firth", "upgrade/"
 
@@ -99,7 +99,7 @@ class Cluster(ExitStack):
         command = [release.command(), "serve", f"--store=s3://{BUCKET}/{PREFIX}", f"--name={name}"]
         command += [f"--port={http}", f"--flight-port={flight}"]
         command += ["--memory=1g", f"--grace={self._grace_s}s"]
-        command += [f"--kafka-port={kafka}"] if release == CURRENT else []
+        command += [f"--kafka-port={kafka}"] if release.speaks_kafka else []
         url = f"http://127.0.0.1:{http}"
         return Node(self._launch(name, command, url + "/ready"), url, f"127.0.0.1:{kafka}")
 

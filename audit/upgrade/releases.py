@@ -13,6 +13,7 @@ class Release:
     doubles_buckets: bool = True
     atomic_writes: bool = True
     """If not, a write that was not acknowledged may be in only some of its buckets."""
+    speaks_kafka: bool = False
 
     def command(self) -> str:
         """The path of its `firth`, which builds the release when it is first run."""
@@ -26,12 +27,13 @@ class Release:
         return str(folder / "bin" / "firth")
 
 
-CURRENT = Release("current", None)
+CURRENT = Release("current", None, speaks_kafka=True)
 EARLIER = {
     release.version: release
     for release in [
         Release("0.1.0", "78bd65b", doubles_buckets=False, atomic_writes=False),
         Release("0.2.0", "a6d0fe8", atomic_writes=False),
         Release("0.3.0", "4b9a68b3"),
+        Release("0.4.0", "931da8ef", speaks_kafka=True),
     ]
 }

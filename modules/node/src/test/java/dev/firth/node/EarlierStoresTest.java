@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 final class EarlierStoresTest {
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
   void aNodeFindsEverythingThatAReleaseStored(String release) throws IOException {
     findEverything(StoreDump.read(Path.of("src/test/resources/stores", release + ".jsonl")));
   }

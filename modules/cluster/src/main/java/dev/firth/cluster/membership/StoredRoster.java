@@ -32,7 +32,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class StoredRoster {
   /** Nodes of a release with another format cannot join. See {@link Upgrade}. */
-  static final int FORMAT = 4;
+  static final int FORMAT = 5;
 
   private static final String KEY = "roster";
   private static final String JOINING = "joining/";

@@ -38,7 +38,7 @@ public record Head(
    * Earlier formats mean the same. Earlier releases refuse this one, and so cannot change the
    * table.
    */
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
 
   /** What a name that was never used stands for. */
   public static final Head ABSENT =
