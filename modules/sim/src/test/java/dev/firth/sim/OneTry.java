@@ -27,13 +27,20 @@ final class OneTry {
   }
 
   static Share share(Story story, String id, int bucket, Place place) {
+    return share(story, write(story, id, bucket), bucket, place);
+  }
+
+  static Write write(Story story, String id, int bucket) {
     StreamTable table = story.table;
     String atHome = Stream.atHome(id, bucket);
-    Write write =
-        story
-            .rig
-            .ledger()
-            .newWrite(table.ref().uuid(), bucket, table.layout().buckets(), atHome, 1, null);
+    return story
+        .rig
+        .ledger()
+        .newWrite(table.ref().uuid(), bucket, table.layout().buckets(), atHome, 1, null);
+  }
+
+  static Share share(Story story, Write write, int bucket, Place place) {
+    StreamTable table = story.table;
     RowWriter row = new RowWriter(32);
     int bitmap = row.putBitmap(3);
     List.of(0, 1, 2).forEach(column -> row.setPresent(bitmap, column));

@@ -139,10 +139,14 @@ final class Story {
     return owner(bucket).node().status().self().id();
   }
 
+  NodeRecord record(String incarnation) {
+    return Json.read(rig.store().peek(NodeRecord.key(incarnation)), NodeRecord.class);
+  }
+
   /** Freezes an incarnation's record, as an heir would. */
   void freeze(String incarnation) {
     String key = NodeRecord.key(incarnation);
-    NodeRecord live = Json.read(rig.store().peek(key), NodeRecord.class);
+    NodeRecord live = record(incarnation);
     NodeRecord frozen =
         new NodeRecord(
             live.format(),

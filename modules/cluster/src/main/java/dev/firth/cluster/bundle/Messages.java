@@ -23,6 +23,8 @@ final class Messages {
     /** Only for aborts that the coordinator's record has. */
     ABORT,
     CANCEL,
+    /** Asks the owner to show that it has not been taken over, so that its promises were true. */
+    CONFIRM,
     FENCE;
 
     /** Whether the answer may have to wait for the log. */

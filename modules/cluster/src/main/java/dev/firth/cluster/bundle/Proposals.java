@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class Proposals {
 
     /** Null if the owner has not answered. */
     @Nullable Promise promise;
+
+    /** Whether the owner still had its buckets after its promise. Null until that is asked. */
+    @Nullable CompletableFuture<Boolean> confirmed;
 
     private @Nullable PendingWrite last;
 

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.cluster.Counters;
 import dev.firth.ids.Digest;
 import dev.firth.ids.Sighting;
-import dev.firth.runtime.Futures;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.ProducerIds;
@@ -93,7 +92,7 @@ final class Producers {
       table.log().answer(fenced(highest), callback);
     } else if (table.takes(batch.basis())
         && !follows(number - batch.rowCount(), highest, answeredThrough)) {
-      refuseOutOfSequence(writer, batch, highest, callback);
+      table.log().answer(outOfSequence(highest), callback);
     } else {
       Runnable beforeLogging =
           () -> {
@@ -212,31 +211,13 @@ final class Producers {
             .formatted(bucket, ProducerIds.epoch(highest)));
   }
 
-  /**
-   * On this answer a producer stops, or sends the records again under new numbers. An owner that
-   * has been replaced would give it for batches that its successor took, so it must first find that
-   * it still has the bucket.
-   */
-  private void refuseOutOfSequence(
-      String writer, Share batch, long highest, Consumer<Answer> callback) {
-    String id = batch.id();
-    String message =
+  private Answer outOfSequence(long highest) {
+    return new Answer.Refusal(
+        ErrorCode.OUT_OF_SEQUENCE,
         "%s expects this producer's sequence number %d in epoch %d"
             .formatted(
                 bucket,
                 ProducerIds.sequence(highest) & Integer.MAX_VALUE,
-                ProducerIds.epoch(highest));
-    Answer retry = new Answer.Refusal(ErrorCode.OUT_OF_ORDER, message);
-    Futures.on(
-        bucket.confirmOwnership(),
-        _ -> {
-          if (bucket.accepting()
-              && highestOf(writer, id).exceptionally(_ -> -1L).getNow(-1L) == highest) {
-            table.log().answer(new Answer.Refusal(ErrorCode.OUT_OF_SEQUENCE, message), callback);
-          } else {
-            callback.accept(retry);
-          }
-        },
-        _ -> callback.accept(retry));
+                ProducerIds.epoch(highest)));
   }
 }
