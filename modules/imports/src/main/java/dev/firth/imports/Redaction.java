@@ -1,13 +1,21 @@
 package dev.firth.imports;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Blob;
 import dev.firth.store.Checksums;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
+import dev.firth.tables.ImportTables.Mark;
+import dev.firth.tables.ImportTables.State;
 import dev.firth.tables.head.Waves;
 import dev.firth.wire.BadRow;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -20,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 public final class Redaction {
   private static final String REMOVED = "(removed by an erasure)";
 
+  private record Closed(Plan plan, UUID table) {}
+
   private final Loop loop;
   private final Storage storage;
 
@@ -29,36 +39,53 @@ public final class Redaction {
   }
 
   /** Deletes the notes of failures, and leaves only the file and line of each bad row. */
-  public CompletableFuture<Void> run(UUID table) {
+  public CompletableFuture<Void> run(TableRef table) {
     return storage
         .list(Records.OUTCOMES)
         .thenCompose(
-            all ->
-                Waves.flatMap(
-                    all,
-                    Waves.RECORDS,
-                    listed ->
-                        storage
-                            .get(listed.key())
-                            .thenApply(
-                                found ->
-                                    found.stream()
-                                        .map(blob -> Versioned.parse(blob, Outcome.class))
-                                        .filter(outcome -> outcome.mark().table().equals(table))
-                                        .map(_ -> listed.key().substring(Records.OUTCOMES.length()))
-                                        .toList())))
+            all -> Waves.flatMap(all, Waves.RECORDS, listed -> closedInto(table, listed.key())))
         .thenCompose(
-            ids ->
-                Waves.each(
-                    ids,
-                    Waves.FILES,
-                    id ->
-                        storage
-                            .get(Records.PLANS + id)
-                            .thenCompose(
-                                plan ->
-                                    redact(
-                                        Versioned.parse(plan.orElseThrow(), Plan.class), table))));
+            closed -> Waves.each(closed, Waves.FILES, one -> redact(one.plan(), one.table())));
+  }
+
+  /**
+   * An import that was aborted before it made the table had reserved its name with another UUID.
+   */
+  private CompletableFuture<List<Closed>> closedInto(TableRef table, String outcomeKey) {
+    String id = outcomeKey.substring(Records.OUTCOMES.length());
+    return storage
+        .get(outcomeKey)
+        .thenCompose(
+            found -> {
+              Mark mark =
+                  found.map(blob -> Versioned.parse(blob, Outcome.class).mark()).orElse(null);
+              if (mark != null && mark.table().equals(table.uuid())) {
+                return ifInto(table.name(), id, mark);
+              }
+              // A damaged plan that is not known to be this table's must not stop its erasures.
+              return mark != null && mark.state() == State.ABORTED
+                  ? ifInto(table.name(), id, mark)
+                      .exceptionallyCompose(
+                          error ->
+                              Futures.cause(error) instanceof DamagedException
+                                  ? completedFuture(List.of())
+                                  : failedFuture(error))
+                  : completedFuture(List.of());
+            });
+  }
+
+  private CompletableFuture<List<Closed>> ifInto(TableName name, String id, Mark mark) {
+    String key = Records.PLANS + id;
+    return storage
+        .get(key)
+        .thenApply(
+            found ->
+                Versioned.parse(found.orElseThrow(() -> DamagedException.missing(key)), Plan.class))
+        .thenApply(
+            plan ->
+                plan.request().tableName().equals(name)
+                    ? List.of(new Closed(plan, mark.table()))
+                    : List.of());
   }
 
   private CompletableFuture<Void> redact(Plan plan, UUID table) {

@@ -5,8 +5,12 @@ import static dev.firth.imports.Jobs.refused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.store.Storage;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,6 +90,20 @@ class ActivityTest {
     assertThat(shown("missing")).hasSize(3);
     assertThat(shown("progress").asDouble()).isEqualTo(0.25);
     assertThat(shown("error").path("message").asText()).isEqualTo("no room");
+  }
+
+  @Test
+  void anErasureTakesTheFailuresOfImportsThatNeverMadeItsTable() {
+    node.ask("PUT night/parts/1/failure", Map.of("message", "'Quay Street' is not a number"));
+    node.ask("POST night/abort");
+    Redaction redaction = new Redaction(jobs.loop, new Storage(jobs.loop, jobs.store));
+    UUID later = new UUID(1, 1);
+
+    jobs.loop.await(redaction.run(new TableRef(later, TableName.parse("another.table"))));
+    assertThat(shown("error").toString()).contains("Quay Street");
+
+    jobs.loop.await(redaction.run(new TableRef(later, TableName.parse(shown("table").asText()))));
+    assertThat(shown("error").isNull()).isTrue();
   }
 
   private JsonNode shown(String field) {

@@ -14,8 +14,8 @@ import dev.firth.store.Storage;
 import dev.firth.tables.Membership;
 import dev.firth.tables.Peer;
 import dev.firth.upkeep.Erasures;
+import dev.firth.wire.TableRef;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -44,7 +44,7 @@ record OtherRowCopies(Loop loop, Storage storage, Membership nodes, Peers peers)
   }
 
   @Override
-  public CompletableFuture<Void> redactImports(UUID table) {
+  public CompletableFuture<Void> redactImports(TableRef table) {
     return new Redaction(loop, storage).run(table);
   }
 }

@@ -32,7 +32,9 @@ record Erasure(
     }
   }
 
-  /** In order. A rollback takes EXPIRING back to REWRITING, and any open state can be cancelled. */
+  /**
+   * In order. A broken seal takes EXPIRING back to REWRITING, and any open state can be cancelled.
+   */
   enum State {
     STARTING,
     REWRITING,
@@ -45,14 +47,13 @@ record Erasure(
   /** The version up to which streamed rows are erased, and where its buckets end. */
   record Cut(long sequence, List<Long> offsets) {}
 
-  /**
-   * The first version that is known to reach no trace of the rows.
-   *
-   * @param rollbacks those in the erasure's mark when the rows were found to be gone
-   */
-  record Clean(long sequence, long rollbacks, long atMs) {}
+  /** The version at which the head has sealed the erasure, and when that was first seen. */
+  record Clean(long sequence, long atMs) {}
 
-  /** The head's counter and the store's time just after the earlier versions had expired. */
+  /**
+   * The head's counter and the store's time just after the earlier versions had expired. A restore
+   * moves the time on.
+   */
   record Expired(long counter, long storeMs) {}
 
   /** A state, with what the states before it have found. */

@@ -1,6 +1,7 @@
 package dev.firth.upkeep;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,6 +11,7 @@ import dev.firth.runtime.api.Access.Scope;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.store.DamagedException;
 import dev.firth.tables.Conditions;
 import dev.firth.tables.TableFiles.Version;
 import dev.firth.tables.commit.Refusals;
@@ -59,7 +61,7 @@ final class ErasureApi implements ApiHandler {
       Erasure.Result result = erasure.result();
       return new Status(
           erasure.id(),
-          erasure.stage().state().name().toLowerCase(Locale.ROOT),
+          state(erasure, mark).name().toLowerCase(Locale.ROOT),
           erasure.report().progress(),
           erasure.report().obstacles(),
           result == null ? mark.rows() : result.rows(),
@@ -67,6 +69,15 @@ final class ErasureApi implements ApiHandler {
           erasure.stage().cut() instanceof Erasure.Cut cut ? cut.sequence() : null,
           erasure.openedMs(),
           result == null ? null : result.closedMs());
+    }
+
+    /** The head's seal decides which rows go, and the record follows it only later. */
+    private static Erasure.State state(Erasure erasure, ErasureMark mark) {
+      return switch (erasure.stage().state()) {
+        case REWRITING, EXPIRING ->
+            mark.sealed() == null ? Erasure.State.REWRITING : Erasure.State.EXPIRING;
+        default -> erasure.stage().state();
+      };
     }
   }
 
@@ -92,8 +103,8 @@ final class ErasureApi implements ApiHandler {
   private CompletableFuture<?> route(ApiRequest request, Version version) {
     ErasureRecords records = new ErasureRecords(context, version.table().ref());
     if (request.path().size() == 1) {
-      return records
-          .latest(LISTED)
+      return Futures.map(version.erasures().keySet(), records::readMarked)
+          .thenCompose(_ -> records.latest(LISTED))
           .thenApply(
               all -> Map.of("erasures", all.stream().map(one -> Status.of(one, version)).toList()));
     }
@@ -113,11 +124,11 @@ final class ErasureApi implements ApiHandler {
                       id,
                       stored ->
                           stored.close(Erasure.State.CANCELLED, version, context.loop().wallMs()))
+                  .exceptionallyCompose(error -> giveUp(records, version, id, error))
                   .thenCompose(stored -> updateMark(version, stored));
           // A node may have died between storing the record and marking the head.
           default ->
-              records
-                  .read(id)
+              (version.erasures().containsKey(id) ? records.readMarked(id) : records.read(id))
                   .thenCompose(
                       stored ->
                           stored.closed() || version.erasures().containsKey(id)
@@ -125,6 +136,20 @@ final class ErasureApi implements ApiHandler {
                               : updateMark(version, stored));
         };
     return erasure.thenApply(stored -> Status.of(stored, version));
+  }
+
+  /** Cancels an erasure whose record is lost or corrupt. Any other failure stands. */
+  private CompletableFuture<Erasure> giveUp(
+      ErasureRecords records, Version version, String id, Throwable error) {
+    boolean damaged =
+        Futures.cause(error) instanceof FirthException e
+            && (e instanceof DamagedException
+                || (e.code() == ErrorCode.NOT_FOUND && version.erasures().containsKey(id)));
+    return damaged
+        ? records.overwrite(
+            opened(id, List.of(), "")
+                .close(Erasure.State.CANCELLED, version, context.loop().wallMs()))
+        : failedFuture(error);
   }
 
   private CompletableFuture<Erasure> updateMark(Version version, Erasure erasure) {
@@ -147,7 +172,11 @@ final class ErasureApi implements ApiHandler {
     if (!body.isEmpty() || (force != null && !force.isBoolean())) {
       throw invalid("An erasure takes only 'where', and 'force', which is true or false");
     }
-    return (where == null ? Futures.done() : create(records, version, id, where))
+    // A new record must not take over the seal of one that is lost.
+    CompletableFuture<?> sound =
+        version.erasures().containsKey(id) ? records.readMarked(id) : Futures.done();
+    return sound
+        .thenCompose(_ -> where == null ? Futures.done() : create(records, version, id, where))
         .thenCompose(
             _ ->
                 records.update(
@@ -175,20 +204,8 @@ final class ErasureApi implements ApiHandler {
     List<Conditions.Term> written = terms.stream().map(Conditions.Term::asWritten).toList();
     String digest =
         DigestUtils.sha256Hex(Json.write(List.of(version.table().ref().uuid(), id, written)));
-    Erasure first =
-        new Erasure(
-            Erasure.FORMAT,
-            context.loop().nonce(),
-            id,
-            context.loop().wallMs(),
-            terms,
-            digest,
-            false,
-            Erasure.Stage.FIRST,
-            Erasure.Report.of("Waiting for the node that tends the table"),
-            null);
     return records
-        .create(first)
+        .create(opened(id, terms, digest))
         .thenAccept(
             stored -> {
               if (!stored.digest().equals(digest)) {
@@ -196,6 +213,20 @@ final class ErasureApi implements ApiHandler {
                     ErrorCode.CONFLICT, "Erasure '" + id + "' has another condition");
               }
             });
+  }
+
+  private Erasure opened(String id, List<Conditions.Term> terms, String digest) {
+    return new Erasure(
+        Erasure.FORMAT,
+        context.loop().nonce(),
+        id,
+        context.loop().wallMs(),
+        terms,
+        digest,
+        false,
+        Erasure.Stage.FIRST,
+        Erasure.Report.of("Waiting for the node that tends the table"),
+        null);
   }
 
   private static List<Conditions.Term> parse(Schema schema, JsonNode where) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.store.Checksums;
 import dev.firth.store.Listed;
 import dev.firth.store.Stored;
 import dev.firth.store.Swap;
@@ -20,14 +21,52 @@ import java.util.function.UnaryOperator;
 final class ErasureRecords {
   private final Context context;
   private final String prefix;
+  private final String witnesses;
 
   ErasureRecords(Context context, TableRef table) {
     this.context = context;
     this.prefix = Keys.table(table.uuid()) + "_erasures/";
+    this.witnesses = Keys.table(table.uuid()) + "_expiries/";
   }
 
   CompletableFuture<Erasure> read(String id) {
     return stored(id).thenApply(Stored::value);
+  }
+
+  /** For an erasure that the head marks, whose record was therefore stored. */
+  CompletableFuture<Erasure> readMarked(String id) {
+    return context
+        .storage()
+        .find(prefix + id)
+        .thenApply(found -> Stored.require(prefix + id, found, Erasure.class).value());
+  }
+
+  /** Puts a closed record in the place of one that is damaged. */
+  CompletableFuture<Erasure> overwrite(Erasure closed) {
+    return context
+        .storage()
+        .touch(prefix + closed.id(), Checksums.add(Json.write(closed)))
+        .thenApply(_ -> closed);
+  }
+
+  /** An object whose time shows whether the store has been restored since. */
+  CompletableFuture<Void> putWitness(String id) {
+    return context.storage().touch(witnesses + id, new byte[0]);
+  }
+
+  CompletableFuture<Boolean> hasWitnessFrom(String id, long storeMs) {
+    String key = witnesses + id;
+    return context
+        .storage()
+        .listPage(key, "")
+        .thenApply(
+            page ->
+                page.stream()
+                    .anyMatch(one -> one.key().equals(key) && one.modifiedMs() <= storeMs));
+  }
+
+  CompletableFuture<Void> deleteWitness(String id) {
+    return context.storage().delete(List.of(witnesses + id));
   }
 
   /** The records that changed last, the latest first. */
@@ -81,7 +120,8 @@ final class ErasureRecords {
         .find(prefix + id)
         .thenApply(
             found ->
-                Stored.parse(found, Erasure.class)
+                found
+                    .map(_ -> Stored.require(prefix + id, found, Erasure.class))
                     .orElseThrow(
                         () ->
                             new FirthException(

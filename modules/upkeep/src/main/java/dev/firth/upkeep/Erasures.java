@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the erasures of the tables that this node tends, and serves the calls about any table's. */
@@ -34,7 +33,7 @@ public final class Erasures {
     void sweepLogs();
 
     /** Removes the text of inputs from the records of a table's closed imports. */
-    CompletableFuture<Void> redactImports(UUID table);
+    CompletableFuture<Void> redactImports(TableRef table);
   }
 
   private record Running(Set<String> ids, Gate rewriting) {}

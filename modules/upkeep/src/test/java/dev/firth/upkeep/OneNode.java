@@ -16,6 +16,7 @@ import dev.firth.runtime.Peers;
 import dev.firth.store.Listed;
 import dev.firth.store.MemoryStore;
 import dev.firth.store.Storage;
+import dev.firth.store.Store;
 import dev.firth.tables.DataKey;
 import dev.firth.tables.Flush;
 import dev.firth.tables.Owners;
@@ -30,14 +31,16 @@ import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 
@@ -50,7 +53,7 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   final ManualLoop loop = new ManualLoop(1, 1_700_000_000_000L);
 
   final MemoryStore store = new MemoryStore(() -> loop.wallMs() + this.storeClockAheadMs);
-  final Storage storage = new Storage(loop, store);
+  final Storage storage = new Storage(loop, withSlowDataReads());
   final Map<String, Standing> standings = new HashMap<>();
   final Tables tables;
   final Upkeep upkeep;
@@ -67,6 +70,9 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
 
   /** A rewrite that has read the head goes on only when this completes. */
   CompletableFuture<Void> writerChecked = Futures.done();
+
+  /** A read of an engine's data file waits for what this gives. */
+  Supplier<CompletableFuture<Void>> dataReads = Futures::done;
 
   private final ByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
 
@@ -85,6 +91,20 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
             graceMs);
     tables.start();
     upkeep.start();
+  }
+
+  private Store withSlowDataReads() {
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            method.getName().equals("getRange")
+                    && arguments[0] instanceof String key
+                    && key.contains("/data/")
+                ? dataReads
+                    .get()
+                    .thenCompose(_ -> store.getRange(key, (long) arguments[1], (int) arguments[2]))
+                : method.invoke(store, arguments);
+    return (Store)
+        Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Store.class}, handler);
   }
 
   StreamTable table() {
@@ -174,7 +194,7 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   public void sweepLogs() {}
 
   @Override
-  public CompletableFuture<Void> redactImports(UUID table) {
+  public CompletableFuture<Void> redactImports(TableRef table) {
     return Futures.done();
   }
 

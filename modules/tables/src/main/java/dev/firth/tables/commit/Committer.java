@@ -37,6 +37,9 @@ final class Committer {
   /** The longest that one change is held, whatever the owners' clocks say. */
   private static final long MAX_HELD_MS = 3_500;
 
+  /** How long engines wait for an erasure's next pass, once one of them has voided its last. */
+  private static final long SEAL_HOLD_MS = 8_000;
+
   private static final long WATCH_MS = 2 * Commits.WATCH_EVERY_MS;
 
   private final Context context;
@@ -64,7 +67,7 @@ final class Committer {
 
   private boolean outsideWentLast;
   private long heldUntilMs = Long.MIN_VALUE;
-  private long gatheredMs = Long.MIN_VALUE;
+  private long outsideHeldUntilMs = Long.MIN_VALUE;
   private long usedMs;
 
   Committer(Context context, Calls calls, TableName name) {
@@ -170,7 +173,7 @@ final class Committer {
             || others.stream()
                 .filter(w -> !succeeding || w.change().isAskedFor())
                 .anyMatch(w -> !held || loop.nowMs() >= w.limitMs());
-    if (!outside.isEmpty() && loop.nowMs() >= gatheredMs && !(due && outsideWentLast)) {
+    if (!outside.isEmpty() && loop.nowMs() >= outsideHeldUntilMs && !(due && outsideWentLast)) {
       List<Waiting> batch = outside;
       outside = new ArrayList<>();
       batch.sort(
@@ -222,6 +225,10 @@ final class Committer {
             holdFor(outcomes);
           }
           for (int i = 0; i < batch.size(); i++) {
+            if (batch.get(i).change() instanceof Change.SealErasure) {
+              outsideHeldUntilMs =
+                  outcomes.get(i).refusal() == null ? Long.MIN_VALUE : loop.nowMs() + SEAL_HOLD_MS;
+            }
             if (batch.get(i).change() instanceof Change.Flushes) {
               flushes.settle(batch.get(i), outcomes.get(i));
             } else {
@@ -245,7 +252,7 @@ final class Committer {
             .count();
     heldUntilMs = stale > 0 ? loop.nowMs() + HOLD_MS : Long.MIN_VALUE;
     // They will all be offered again, and the first to come would overtake the rest once more.
-    gatheredMs = stale > 1 ? loop.nowMs() + 2 * Timing.TRIP_MS : Long.MIN_VALUE;
+    outsideHeldUntilMs = stale > 1 ? loop.nowMs() + 2 * Timing.TRIP_MS : Long.MIN_VALUE;
     context.counters().add(Counters.Event.COMMIT_HOLDS, Math.min(stale, 1));
   }
 

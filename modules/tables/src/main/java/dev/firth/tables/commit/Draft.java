@@ -106,6 +106,7 @@ final class Draft {
           case Change.Thin thin -> find(thin.table()).map(t -> t.thin(thin.splice())).orElse(false);
           case Change.MarkErasure mark -> require(mark.table()).markErasure(mark);
           case Change.FenceErasures fence -> require(fence.table()).fenceErasures();
+          case Change.SealErasure seal -> require(seal.table()).sealErasure(seal);
           case Change.EraseHistory erase -> {
             require(erase.table()).eraseHistory(erase);
             yield fence(erase.table());

@@ -193,6 +193,7 @@ final class TableDraft {
                 bytes,
                 removal.bytes()));
     imported = imported.next(record);
+    countArrival();
     reserved = false;
     byName |= parts.stream().anyMatch(ImportTables.Part::byName);
     if (parts.stream().anyMatch(ImportTables.Part::ofEarlierRelease)) {
@@ -247,6 +248,23 @@ final class TableDraft {
     return !erasures.isEmpty();
   }
 
+  /** Tells whether that was still to be done. */
+  boolean sealErasure(Change.SealErasure seal) {
+    ErasureMark mark = erasures.get(seal.id());
+    if (mark == null || mark.sealed() != null) {
+      return false;
+    }
+    if (mark.arrivals() != seal.arrivals()) {
+      throw new FirthException(ErrorCode.CONFLICT, "Rows were added during the erasure");
+    }
+    // An empty version leaves behind the branches and rolled-back versions that are ahead of main.
+    if (history.current().map(Snap::sequence).orElse(0L) < history.lastSequence()) {
+      addSnapshot(new Summary(DataOperations.REPLACE, List.of(), List.of(), 0, 0));
+    }
+    erasures.put(seal.id(), mark.withSeal(history.lastSequence()));
+    return true;
+  }
+
   void eraseHistory(Change.EraseHistory erase) {
     Metadata before = history.metadata();
     HistoryCut cut = new HistoryCut(before, erase.first());
@@ -259,7 +277,7 @@ final class TableDraft {
     ErasureMark mark = erasures.get(erase.id());
     if (after.isEmpty()
         || mark == null
-        || mark.rollbacks() != erase.rollbacks()
+        || !Objects.equals(mark.sealed(), erase.sealed())
         || !cut.keepsCurrentVersion()
         || !(erase.force() || cut.losses().isEmpty())) {
       throw new FirthException(ErrorCode.CONFLICT, "The history changed during the erasure");
@@ -301,6 +319,7 @@ final class TableDraft {
     }
     definitionCounter = uploads.counter();
     hold = hold.ended();
+    countArrival();
   }
 
   /** Tells whether that was still to be done. */
@@ -400,8 +419,12 @@ final class TableDraft {
     }
     if (rolledBack) {
       imported = imported.afterRollback();
-      erasures.replaceAll((_, mark) -> mark.rolledBack());
+      erasures.replaceAll((_, mark) -> mark.fenced().withSeal(null));
     }
+    if (!after.current().map(Snap::id).equals(before.current().map(Snap::id))) {
+      countArrival();
+    }
+    breakCrossedSeals(after);
     if (old.mayReturn()) {
       mendAgain();
     }
@@ -411,6 +434,19 @@ final class TableDraft {
     }
     manifests = null;
     history.replace(before, after, progress.buckets());
+  }
+
+  private void countArrival() {
+    erasures.replaceAll((_, mark) -> mark.withArrival());
+  }
+
+  /** A write that was staged before a seal, and published after it, has not been searched. */
+  private void breakCrossedSeals(Metadata after) {
+    erasures.replaceAll(
+        (_, mark) ->
+            mark.sealed() instanceof Long sealed && HistoryCut.publishedAcross(after, sealed)
+                ? mark.withSeal(null)
+                : mark);
   }
 
   /** Entries of an earlier release come into use. The new counter voids any look under way. */

@@ -1,29 +1,38 @@
 package dev.firth.tables.head;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a head says of an erasure that is under way.
  *
  * @param rows how many rows it has removed
  * @param files from how many files
- * @param rollbacks how often the main branch has gone back, which may have brought rows back
+ * @param arrivals how often an import or an engine has changed the main branch
  * @param fences rises with a rollback, and before uncommitted files are discarded. Nothing that the
  *     erasure prepared earlier is then committed.
+ * @param sealed a version that has none of the rows, and from which no earlier branch descends.
+ *     Null while rows may be left.
  */
-public record ErasureMark(long rows, long files, long rollbacks, long fences) {
-  public static final ErasureMark NEW = new ErasureMark(0, 0, 0, 0);
+public record ErasureMark(
+    long rows, long files, long arrivals, long fences, @Nullable Long sealed) {
+  public static final ErasureMark NEW = new ErasureMark(0, 0, 0, 0, null);
 
   /** How many erasures a table can have under way. */
   public static final int MAX_OPEN = 64;
 
   public ErasureMark plus(long moreRows, long moreFiles) {
-    return new ErasureMark(rows + moreRows, files + moreFiles, rollbacks, fences);
+    return new ErasureMark(rows + moreRows, files + moreFiles, arrivals, fences, sealed);
   }
 
-  public ErasureMark rolledBack() {
-    return new ErasureMark(rows, files, rollbacks + 1, fences + 1);
+  public ErasureMark withArrival() {
+    return new ErasureMark(rows, files, arrivals + 1, fences, sealed);
+  }
+
+  public ErasureMark withSeal(@Nullable Long version) {
+    return new ErasureMark(rows, files, arrivals, fences, version);
   }
 
   public ErasureMark fenced() {
-    return new ErasureMark(rows, files, rollbacks, fences + 1);
+    return new ErasureMark(rows, files, arrivals, fences + 1, sealed);
   }
 }

@@ -65,15 +65,9 @@ public final class TableErasures {
     return submit(table, new Change.FenceErasures(table.uuid()));
   }
 
-  /** Whether the current version is older than this number, as after a rollback. */
-  public CompletableFuture<Boolean> isBehind(TableRef table, long sequence) {
-    return load(table)
-        .thenApply(found -> found.history.current().map(Snap::sequence).orElse(0L) < sequence);
-  }
-
-  /** Whether a snapshot of up to this number has been cherry-picked by a later one. */
-  public CompletableFuture<Boolean> publishedAcross(TableRef table, long sequence) {
-    return load(table).thenApply(found -> HistoryCut.publishedAcross(found.history, sequence));
+  /** See {@link Change.SealErasure}. Fails with a conflict if another pass is needed. */
+  public CompletableFuture<Void> seal(TableRef table, String id, long arrivals) {
+    return submit(table, new Change.SealErasure(table.uuid(), id, arrivals));
   }
 
   /** The tags, branches and staged writes that {@link #expireBefore} would need force for. */
@@ -92,13 +86,12 @@ public final class TableErasures {
   }
 
   /**
-   * Expires all versions before one, whatever their age, and stops the rewrites under way. Answers
-   * with the counter of a head that has done so. Fails with a conflict if the history has changed.
-   *
-   * @param rollbacks those in the erasure's mark when that version was current
+   * Expires all versions before an erasure's seal, whatever their age, and stops the rewrites under
+   * way. Answers with the counter of a head that has done so. Fails with a conflict if the history
+   * has changed.
    */
   public CompletableFuture<Long> expireBefore(
-      TableRef table, long sequence, String id, long rollbacks, boolean force) {
+      TableRef table, long sequence, String id, boolean force) {
     // The survey may take long. The root is made from a later head, which leaves it little to add.
     SurvivorSurvey survey = new SurvivorSurvey(context.loop(), context.storage());
     return load(table)
@@ -113,7 +106,7 @@ public final class TableErasures {
                   .thenApply(
                       root ->
                           new Change.EraseHistory(
-                              table.uuid(), id, rollbacks, firstId, root.orElse(null), force));
+                              table.uuid(), id, sequence, firstId, root.orElse(null), force));
             })
         .thenCompose(change -> commits.submit(table.name(), change))
         .thenApply(Head::counter);

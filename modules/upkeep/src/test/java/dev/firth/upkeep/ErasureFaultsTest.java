@@ -1,0 +1,158 @@
+package dev.firth.upkeep;
+
+import static dev.firth.upkeep.ErasureTest.awaitState;
+import static dev.firth.upkeep.ErasureTest.call;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.store.Damage;
+import dev.firth.tables.head.Keys;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.DataFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An erasure meets engines' commits, a restore and a damaged record. */
+class ErasureFaultsTest {
+  private static final long GRACE_MS = 600_000;
+  private static final String ROBOT_1 = "{'where': ['robot=1']}";
+
+  private final OneNode node = new OneNode(GRACE_MS);
+  private final Engine engine = new Engine(node, Map.of());
+
+  @Test
+  void rowsThatComeDuringTheLastPassGoToo() throws IOException {
+    DataFile late = engine.upload("late", 3);
+
+    duringAPassThatFindsNothing(() -> engine.table().newAppend().appendFile(late).commit());
+
+    awaitState(node, "e", "erased");
+    assertThat(engine.numbers()).containsExactly(0, 0, 2);
+  }
+
+  @Test
+  void aBranchThatIsMadeDuringTheLastPassIsNamed() throws IOException {
+    DataFile late = engine.upload("late", 3);
+
+    duringAPassThatFindsNothing(
+        () -> engine.table().newAppend().appendFile(late).toBranch("audit").commit());
+
+    assertThat(obstacles()).contains("branch 'audit'");
+  }
+
+  @Test
+  void aBranchThatIsMadeBetweenPassesIsNamed() throws IOException {
+    DataFile file = engine.upload("first", 1);
+    appendWithoutBounds(file);
+    byte[] bytes = read(keyOf(file));
+    put(keyOf(file), new byte[bytes.length]);
+    call(node, "PUT", "e", ROBOT_1);
+    assertThat(obstacles()).contains(file.location());
+
+    engine.table().newAppend().appendFile(engine.upload("late", 3)).toBranch("audit").commit();
+    put(keyOf(file), bytes);
+
+    assertThat(obstacles()).contains("branch 'audit'");
+  }
+
+  @Test
+  void anEngineThatCommitsDuringEveryPassWaitsForOne() throws IOException {
+    appendWithoutBounds(engine.upload("first", 1));
+    node.dataReads = () -> node.loop.sleep(2_000);
+    call(node, "PUT", "e", ROBOT_1);
+
+    for (int i = 0; i < 20 && !state().equals("expiring"); i++) {
+      node.loop.advance(500);
+      appendWithoutBounds(engine.upload("next-" + i, 1));
+    }
+
+    assertThat(state()).isEqualTo("expiring");
+  }
+
+  @Test
+  void aLeftoverFileIsStillFoundAfterARestore() throws IOException {
+    DataFile leftover = engine.upload("leftover", 3);
+    call(node, "PUT", "e", ROBOT_1);
+    assertThat(obstacles()).contains(leftover.location());
+
+    node.loop.await(node.storage.list("")).forEach(one -> put(one.key(), read(one.key())));
+
+    assertThat(obstacles()).contains(leftover.location());
+    call(node, "PUT", "e", "{'force': true}");
+    awaitState(node, "e", "erased");
+    assertThat(node.store.get(keyOf(leftover)).join()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDamagedRecordIsNamedAndCanBeGivenUp(boolean lost) throws IOException {
+    engine.table().newAppend().appendFile(engine.upload("a", 3)).commit();
+    node.logs.add("holds the first step up");
+    call(node, "PUT", "e", ROBOT_1);
+    String key = Keys.table(engine.table().uuid()) + "_erasures/e";
+    node.store.delete(List.of(key)).join();
+    if (!lost) {
+      put(key, new byte[10]);
+    }
+    node.logs.clear();
+    node.loop.advance(60_000);
+    assertThat(node.storage.damage().findings())
+        .extracting(Damage.Finding::key)
+        .containsExactly(key);
+    assertThatThrownBy(() -> call(node, "PUT", "e", ROBOT_1)).hasMessageContaining(key);
+
+    assertThat(call(node, "DELETE", "e", "").path("state").asText()).isEqualTo("cancelled");
+    call(node, "PUT", "again", ROBOT_1);
+
+    awaitState(node, "again", "erased");
+    assertThat(node.storage.damage().findings()).isEmpty();
+    assertThat(engine.numbers()).containsExactly(0, 2);
+  }
+
+  private void duringAPassThatFindsNothing(Runnable commit) throws IOException {
+    appendWithoutBounds(engine.upload("first", 1));
+    CompletableFuture<Void> reading = new CompletableFuture<>();
+    CompletableFuture<Void> committed = new CompletableFuture<>();
+    node.dataReads =
+        () -> {
+          reading.complete(null);
+          return committed;
+        };
+    call(node, "PUT", "e", ROBOT_1);
+    node.loop.await(reading);
+    commit.run();
+    assertThat(state()).isEqualTo("rewriting");
+    committed.complete(null);
+  }
+
+  /** So that a pass has to read the file. */
+  private void appendWithoutBounds(DataFile file) {
+    engine.table().newFastAppend().appendFile(file.copyWithoutStats()).commit();
+  }
+
+  private String state() {
+    return call(node, "GET", "e", "").path("state").asText();
+  }
+
+  private String obstacles() {
+    node.loop.advance(5 * GRACE_MS);
+    return call(node, "GET", "e", "").path("obstacles").toString();
+  }
+
+  private String keyOf(DataFile file) {
+    return node.storage.key(file.location()).orElseThrow();
+  }
+
+  private byte[] read(String key) {
+    return node.store.get(key).join().orElseThrow().bytes();
+  }
+
+  private void put(String key, byte[] bytes) {
+    node.store.put(key, Unpooled.wrappedBuffer(bytes)).join();
+  }
+}
