@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.store.Damage;
 import dev.firth.tables.head.Keys;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The store has lost the record of a namespace that holds a table. */
+/** The store has lost or corrupted the record of a namespace that holds a table. */
+@ParameterizedClass
+@ValueSource(strings = {"missing", "flipped", "zeroed"})
 final class LostNamespaceTest {
   private static final String KEY = Keys.namespace("fleet");
   private static final String FLEET = "v1/namespaces/fleet";
@@ -19,10 +24,25 @@ final class LostNamespaceTest {
   private final TestCluster cluster = new TestCluster(1, 2);
   private final TestNode node = cluster.node(1);
 
+  private final String fault;
+
+  LostNamespaceTest(String fault) {
+    this.fault = fault;
+  }
+
   @BeforeEach
   void lose() {
     cluster.create(1);
+    byte[] bytes = cluster.store.memory.get(KEY).join().orElseThrow().bytes().clone();
+    bytes[10] ^= 1;
     cluster.store.memory.delete(List.of(KEY)).join();
+    if (!fault.equals("missing")) {
+      cluster
+          .store
+          .memory
+          .put(KEY, Unpooled.wrappedBuffer(fault.equals("zeroed") ? new byte[10] : bytes))
+          .join();
+    }
   }
 
   @Test
@@ -34,7 +54,8 @@ final class LostNamespaceTest {
 
   @Test
   void theLossIsNamedUntilItsPropertiesAreSetAgain() {
-    assertThat(text(get(FLEET))).contains(KEY + " is missing");
+    assertThat(text(get(FLEET)))
+        .contains(KEY + (fault.equals("missing") ? " is missing" : " is corrupt"));
     cluster.loop.advance(60_000);
     assertThat(node.storage.damage().findings()).map(Damage.Finding::key).containsExactly(KEY);
 
@@ -47,13 +68,14 @@ final class LostNamespaceTest {
 
   @Test
   void creatingItOrATableInItDoesNotHideTheLoss() {
+    var before = cluster.store.memory.get(KEY).join();
     assertThat(node.call("POST", "v1/namespaces", Map.of("namespace", List.of("fleet"))).status())
         .isEqualTo(409);
     assertThat(
             node.call("POST", FLEET + "/tables", TestCluster.creation("more", Map.of())).status())
         .isEqualTo(200);
 
-    assertThat(cluster.store.keys(KEY)).isEmpty();
+    assertThat(cluster.store.memory.get(KEY).join()).isEqualTo(before);
   }
 
   private ApiResponse get(String path) {

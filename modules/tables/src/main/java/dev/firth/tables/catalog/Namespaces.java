@@ -14,6 +14,7 @@ import dev.firth.tables.commit.Refusals;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.RequestIds;
 import dev.firth.tables.head.Waves;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -71,9 +72,9 @@ final class Namespaces {
     return find(name).thenApply(found -> found.orElseThrow(() -> missing(name)));
   }
 
-  /** Fails if there is no such namespace. One that has lost its record is still there. */
+  /** Fails if there is no such namespace. One whose record is damaged is still there. */
   CompletableFuture<Void> require(String name) {
-    return orIfLost(load(name), Map.of()).thenAccept(_ -> {});
+    return orIfDamaged(load(name), Map.of()).thenAccept(_ -> {});
   }
 
   CompletableFuture<Void> create(String name, Map<String, String> properties, Sender sender) {
@@ -94,7 +95,7 @@ final class Namespaces {
         .exceptionallyCompose(error -> unlessMade(name, sender, error));
   }
 
-  /** A lost record is left missing, as an empty one would hide the loss of its properties. */
+  /** A damaged record is left as it is, as an empty one would hide the loss of its properties. */
   CompletableFuture<Void> ensure(String name) {
     return exists(name)
         .thenCompose(
@@ -104,10 +105,10 @@ final class Namespaces {
                     : edit(name, (found, _) -> found.or(() -> Optional.of(Map.of()))));
   }
 
-  /** Answers with the earlier properties. This is also how a lost record is written anew. */
+  /** Answers with the earlier properties. This is also how a damaged record is written anew. */
   CompletableFuture<Map<String, String>> update(
       String name, Map<String, String> updates, Set<String> removals, Sender sender) {
-    return orIfLost(load(name).thenApply(Optional::of), Optional.<Map<String, String>>empty())
+    return orIfDamaged(load(name).thenApply(Optional::of), Optional.<Map<String, String>>empty())
         .thenCompose(
             before ->
                 edit(
@@ -132,7 +133,7 @@ final class Namespaces {
    * their swap, and whichever sees the other brings the namespace back.
    */
   CompletableFuture<Void> drop(String name, Sender sender) {
-    return orIfLost(load(name), Map.of())
+    return orIfDamaged(load(name), Map.of())
         .thenCompose(
             properties ->
                 requireEmpty(name)
@@ -177,7 +178,8 @@ final class Namespaces {
         .storage()
         .get(Keys.namespace(name))
         .thenCompose(
-            blob -> requests(parse(blob)).containsKey(id) ? Futures.done() : failedFuture(error));
+            blob ->
+                requests(parse(name, blob)).containsKey(id) ? Futures.done() : failedFuture(error));
   }
 
   private Map<String, Long> requests(Optional<Stored> stored) {
@@ -242,7 +244,7 @@ final class Namespaces {
   }
 
   private CompletableFuture<Boolean> exists(String name) {
-    return orIfLost(find(name).thenApply(Optional::isPresent), true);
+    return orIfDamaged(find(name).thenApply(Optional::isPresent), true);
   }
 
   private CompletableFuture<Optional<Map<String, String>>> find(String name) {
@@ -251,7 +253,8 @@ final class Namespaces {
             .storage()
             .find(Keys.namespace(name))
             .thenCompose(blob -> blob.isPresent() ? completedFuture(blob) : requireUnused(name))
-            .thenApply(blob -> parse(blob).map(Stored::properties))
+            .thenApply(blob -> parse(name, blob).map(Stored::properties))
+            .whenComplete((_, error) -> watchDamage(name, error))
         : completedFuture(Optional.empty());
   }
 
@@ -269,13 +272,18 @@ final class Namespaces {
                     : context
                         .storage()
                         .get(key)
-                        .thenApply(blob -> Optional.of(blob.orElseThrow(() -> lost(name)))));
+                        .thenApply(
+                            blob ->
+                                Optional.of(
+                                    blob.orElseThrow(() -> DamagedException.missing(key)))));
   }
 
-  /** Shows the loss to the operator, and looks again while it lasts. */
-  private DamagedException lost(String name) {
-    DamagedException damage = DamagedException.missing(Keys.namespace(name));
-    context.storage().damage().report(null, damage);
+  /** Shows damage to the operator, and looks again while it lasts. */
+  private void watchDamage(String name, @Nullable Throwable error) {
+    if (error == null || !(Futures.cause(error) instanceof DamagedException)) {
+      return;
+    }
+    context.storage().damage().report(null, error);
     if (watched.add(name)) {
       context
           .loop()
@@ -286,29 +294,53 @@ final class Namespaces {
                 var _ = find(name);
               });
     }
-    return damage;
   }
 
-  private static <T> CompletableFuture<T> orIfLost(CompletableFuture<T> read, T instead) {
+  private static <T> CompletableFuture<T> orIfDamaged(CompletableFuture<T> read, T instead) {
     return read.exceptionallyCompose(
         error ->
-            Futures.cause(error) instanceof DamagedException damage && damage.isMissing()
+            Futures.cause(error) instanceof DamagedException
                 ? completedFuture(instead)
                 : failedFuture(error));
   }
 
   private CompletableFuture<Void> edit(String name, Edit edit) {
     return Keys.isNamespace(name)
-        ? context.storage().get(Keys.namespace(name)).thenCompose(blob -> edit(name, blob, edit))
+        ? context
+            .storage()
+            .get(Keys.namespace(name))
+            .thenCompose(blob -> edit(name, blob, edit))
+            .exceptionallyCompose(
+                error ->
+                    Futures.cause(error) instanceof DamagedException
+                        ? replaceCorrupt(name, edit)
+                        : failedFuture(error))
         : failedFuture(missing(name));
   }
 
+  /** The ETag is read first, so that a record which another request has just mended stays. */
+  private CompletableFuture<Void> replaceCorrupt(String name, Edit edit) {
+    return context
+        .storage()
+        .getRange(Keys.namespace(name), 0, 1)
+        .thenCompose(
+            blob ->
+                orIfDamaged(find(name).thenApply(_ -> false), true)
+                    .thenCompose(
+                        corrupt ->
+                            corrupt ? edit(name, blob, Optional.empty(), edit) : edit(name, edit)));
+  }
+
   private CompletableFuture<Void> edit(String name, Optional<Blob> blob, Edit edit) {
-    Optional<Stored> stored = parse(blob);
+    return edit(name, blob, parse(name, blob), edit);
+  }
+
+  private CompletableFuture<Void> edit(
+      String name, Optional<Blob> blob, Optional<Stored> stored, Edit edit) {
     Optional<Map<String, String>> before = stored.map(Stored::properties);
     Map<String, Long> requests = requests(stored);
     Optional<Map<String, String>> after = edit.apply(before, requests);
-    if (after.equals(before)) {
+    if (after.equals(before) && stored.isPresent() == blob.isPresent()) {
       return Futures.done();
     }
     long counter = stored.map(Stored::counter).orElse(0L) + 1;
@@ -322,7 +354,11 @@ final class Namespaces {
             swap -> swap instanceof Swap.Won ? Futures.done() : edit(name, swap.current(), edit));
   }
 
-  private static Optional<Stored> parse(Optional<Blob> blob) {
-    return blob.map(found -> Json.read(found.bytes(), Stored.class));
+  private static Optional<Stored> parse(String name, Optional<Blob> blob) {
+    try {
+      return blob.map(found -> Json.read(found.bytes(), Stored.class));
+    } catch (FirthException e) {
+      throw DamagedException.from(Keys.namespace(name), e);
+    }
   }
 }
