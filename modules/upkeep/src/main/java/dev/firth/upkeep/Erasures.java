@@ -45,11 +45,10 @@ public final class Erasures {
   private final Map<TableRef, Running> running = new HashMap<>();
   private boolean stopped;
 
-  Erasures(Context context, TableErasures history, OtherCopies others, Peers peers, Merger merger) {
+  Erasures(
+      Context context, TableErasures history, OtherCopies others, Peers peers, FileEraser eraser) {
     this.context = context;
-    this.tools =
-        new ErasureTools(
-            context, history, others, new FileEraser(context, merger), new Leftovers(context));
+    this.tools = new ErasureTools(context, history, others, eraser, new Leftovers(context));
     this.peers = peers;
     this.api = new ErasureApi(context, history, this::wakeTender);
     peers.serve(

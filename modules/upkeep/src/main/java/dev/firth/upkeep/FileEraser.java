@@ -74,6 +74,11 @@ final class FileEraser {
     this.sourceOfDeletes = new ParquetObject.Source(context, reads, pages, new Gate(copyBytes / 8));
   }
 
+  /** Retention's reads share the memory of erasures. */
+  FileAges ages() {
+    return new FileAges(context, source);
+  }
+
   /**
    * Whether a file that is in no version may have any of the rows. Position deletes count, since
    * the paths in them have partitions' values.
@@ -256,7 +261,7 @@ final class FileEraser {
   }
 
   /** A file that an engine has added may leave out the columns of its identity partition. */
-  private Map<Integer, Object> constants(Definition table, DataFile file) {
+  static Map<Integer, Object> constants(Definition table, DataFile file) {
     Map<Integer, Object> values = new HashMap<>();
     PartitionSpec spec = table.specWithItsColumns(file.specId());
     for (int i = 0; i < spec.fields().size(); i++) {

@@ -11,6 +11,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.store.StoreClock;
 import dev.firth.tables.TableFiles.LiveFile;
 import dev.firth.tables.TableFiles.Version;
+import dev.firth.tables.head.Waves;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.rules.UpkeepRules.MaxAge;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -27,10 +29,11 @@ final class Retention {
 
   private static final int MANIFESTS_PER_PASS = 32;
   private static final int FILES_PER_PASS = 10_000;
-  private static final long NEVER = Long.MAX_VALUE;
+  private static final int FILES_AT_ONCE = 32;
 
   private final Context context;
   private final StoreClock storeClock;
+  private final FileAges ages;
 
   /**
    * For each manifest that has been read or is in the index, the earliest time that is a whole
@@ -38,9 +41,13 @@ final class Retention {
    */
   private final Map<String, Long> earliestMs = new HashMap<>();
 
+  /** By URI, the newest times of the files that have proved younger than their bounds say. */
+  private final Map<String, Long> youngerMs = new HashMap<>();
+
   private int columnId = -1;
 
-  Retention(Context context) {
+  Retention(Context context, FileAges ages) {
+    this.ages = ages;
     this.context = context;
     this.storeClock = new StoreClock(context.loop(), context.storage());
   }
@@ -50,6 +57,7 @@ final class Retention {
     if (columnId != age.column().fieldId()) {
       columnId = age.column().fieldId();
       earliestMs.clear();
+      youngerMs.clear();
     }
     earliestMs
         .keySet()
@@ -111,16 +119,47 @@ final class Retention {
             version,
             manifest,
             teeing(
-                reducing(NEVER, (LiveFile live) -> newestMs(live, age), Math::min),
+                filtering(
+                    (LiveFile live) -> newestMs(live, age) >= cutoffMs,
+                    reducing(FileAges.NEVER, (LiveFile live) -> newestMs(live, age), Math::min)),
                 filtering(
                     (LiveFile live) -> newestMs(live, age) < cutoffMs,
-                    mapping(LiveFile::withoutMetrics, toList())),
+                    mapping(
+                        (LiveFile live) -> FileAges.Claim.of(version.table(), age, live),
+                        toList())),
                 Map::entry))
         .thenCompose(
             found -> {
-              earliestMs.put(manifest.uri(), found.getKey());
-              old.addAll(found.getValue());
-              return find(version, manifests, age, cutoffMs, old);
+              LongSummaryStatistics times = new LongSummaryStatistics();
+              times.accept(found.getKey());
+              return Waves.each(
+                      found.getValue(),
+                      FILES_AT_ONCE,
+                      claim ->
+                          provenMs(version, age, claim, cutoffMs)
+                              .thenAccept(
+                                  newestMs -> {
+                                    times.accept(newestMs);
+                                    if (newestMs < cutoffMs) {
+                                      old.add(claim.live());
+                                    }
+                                  }))
+                  .thenRun(() -> earliestMs.put(manifest.uri(), times.getMin()));
+            })
+        .thenCompose(_ -> find(version, manifests, age, cutoffMs, old));
+  }
+
+  private CompletableFuture<Long> provenMs(
+      Version version, MaxAge age, FileAges.Claim claim, long cutoffMs) {
+    String uri = claim.live().file().location();
+    Long knownMs = youngerMs.remove(uri);
+    return (knownMs == null ? ages.newestMs(version.table(), age, claim) : completedFuture(knownMs))
+        .thenApply(
+            newestMs -> {
+              if (newestMs >= cutoffMs) {
+                youngerMs.put(uri, newestMs);
+              }
+              return newestMs;
             });
   }
 

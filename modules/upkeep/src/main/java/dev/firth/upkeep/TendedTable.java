@@ -42,13 +42,14 @@ final class TendedTable {
       Merger merger,
       Dispatcher dispatcher,
       Erasures erasures,
+      FileAges ages,
       Function<String, CompletableFuture<Standing>> standingOf) {
     this.context = context;
     this.name = name;
     this.dispatcher = dispatcher;
     this.erasures = erasures;
     this.compaction = new Compaction(context, merger, dispatcher, throttle);
-    this.retention = new Retention(context);
+    this.retention = new Retention(context, ages);
     this.standingOf = standingOf;
     this.changedMs = context.loop().nowMs();
     this.sweepDueMs = changedMs + context.loop().random().nextLong(context.pace().sweepMs());

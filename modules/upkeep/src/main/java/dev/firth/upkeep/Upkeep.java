@@ -54,6 +54,7 @@ public final class Upkeep {
   private final Worker worker;
   private final Dispatcher dispatcher;
   private final Erasures erasures;
+  private final FileAges ages;
   private final Gate visits = new Gate(TABLES_AT_ONCE);
   private final Map<TableName, TendedTable> tended = new HashMap<>();
   private List<TableName> names = List.of();
@@ -77,7 +78,9 @@ public final class Upkeep {
     this.merger = new Merger(context, allocator);
     this.worker = new Worker(context, peers, merger);
     this.dispatcher = new Dispatcher(context, peers, worker);
-    this.erasures = new Erasures(context, tables.erasures(), otherCopies, peers, merger);
+    FileEraser eraser = new FileEraser(context, merger);
+    this.ages = eraser.ages();
+    this.erasures = new Erasures(context, tables.erasures(), otherCopies, peers, eraser);
     tables.pauses().answerWith(this::pauseMs);
   }
 
@@ -133,7 +136,8 @@ public final class Upkeep {
 
   private void maybeAdopt(TableName name) {
     if (tends(name) && !tended.containsKey(name)) {
-      TendedTable table = new TendedTable(context, name, merger, dispatcher, erasures, standingOf);
+      TendedTable table =
+          new TendedTable(context, name, merger, dispatcher, erasures, ages, standingOf);
       tended.put(name, table);
       after(context.loop().random().nextLong(context.pace().glanceMs()), () -> visit(name, table));
     }

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -161,6 +162,12 @@ final class Engine implements TableOperations {
 
   /** Writes a file of many row groups, in which row n is robot n % 3's, and does not commit it. */
   DataFile upload(String name, int rows) throws IOException {
+    Record row = GenericRecord.create(table().schema());
+    return upload(
+        name, IntStream.range(0, rows).mapToObj(n -> row.copy("robot", n % 3, "n", n)).toList());
+  }
+
+  DataFile upload(String name, List<Record> rows) throws IOException {
     Table table = table();
     var writer =
         Parquet.writeData(io().newOutputFile(table.location() + "/data/" + name + ".parquet"))
@@ -170,9 +177,7 @@ final class Engine implements TableOperations {
             .createWriterFunc(GenericParquetWriter::create)
             .<Record>build();
     try (writer) {
-      for (int n = 0; n < rows; n++) {
-        writer.write(GenericRecord.create(table.schema()).copy("robot", n % 3, "n", n));
-      }
+      rows.forEach(writer::write);
     }
     return writer.toDataFile();
   }

@@ -4,8 +4,17 @@ import static dev.firth.upkeep.OneNode.SELF;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 
 class RetentionTest {
@@ -73,8 +82,84 @@ class RetentionTest {
         .hasMessageContaining("must be set together");
   }
 
+  @Test
+  void anotherColumnCannotTakeTheNameOfTheOneThatDecides() {
+    Engine engine = new Engine(node, TEN_HOURS);
+    engine.table().updateSchema().addColumn("built", Types.TimestampType.withZone()).commit();
+
+    assertThatThrownBy(
+            engine.table().updateSchema().renameColumn("ts", "seen").renameColumn("built", "ts")
+                ::commit)
+        .hasMessageContaining("cannot take the name 'ts'");
+  }
+
+  @Test
+  void aRescuedRowWithoutATimeIsAsOldAsItsFile() throws IOException {
+    Engine engine = new Engine(node, TEN_HOURS);
+    engine.table().updateProperties().set("firth.bad-rows", "rescue").commit();
+    Record zero = record(engine, 0, Instant.EPOCH);
+    Record rescued = zero.copy("n", 1, "_bad_reason", "ts is missing");
+    for (DataFile file :
+        List.of(
+            upload(engine, zero),
+            upload(engine, rescued),
+            upload(engine, rescued, record(engine, 2, ago(12))))) {
+      engine.table().newAppend().appendFile(file).commit();
+    }
+
+    node.loop.advance(9 * HOUR_MS);
+    assertThat(engine.numbers()).containsExactly(1, 1, 2);
+
+    node.loop.advance(2 * HOUR_MS);
+    assertThat(engine.numbers()).isEmpty();
+  }
+
+  @Test
+  void anotherWritersFileGoesByItsRowsWhateverItsBoundsSay() throws IOException {
+    Engine engine = new Engine(node, TEN_HOURS);
+    DataFile old = upload(engine, record(engine, 0, ago(12)));
+    DataFile unreadable = upload(engine, record(engine, 3, ago(12)));
+    Metrics oldBounds =
+        new Metrics(
+            1L, null, null, old.nullValueCounts(), null, old.lowerBounds(), old.upperBounds());
+    DataFile fresh = upload(engine, record(engine, 1, ago(0)));
+    DataFile withNull = upload(engine, record(engine, 2, ago(0)).copy("ts", null));
+    engine.io().newOutputFile(unreadable.location()).createOrOverwrite().close();
+    for (DataFile file : List.of(old, fresh, withNull, unreadable)) {
+      engine
+          .table()
+          .newAppend()
+          .appendFile(
+              DataFiles.builder(engine.table().spec()).copy(file).withMetrics(oldBounds).build())
+          .commit();
+    }
+
+    node.loop.advance(9 * HOUR_MS);
+    assertThat(engine.files())
+        .map(DataFile::location)
+        .containsOnly(fresh.location(), withNull.location(), unreadable.location());
+
+    node.loop.advance(2 * HOUR_MS);
+    assertThat(engine.files())
+        .map(DataFile::location)
+        .containsOnly(withNull.location(), unreadable.location());
+  }
+
+  private static Record record(Engine engine, int n, Instant at) {
+    return GenericRecord.create(engine.table().schema())
+        .copy("robot", 1, "n", n, "ts", at.atOffset(ZoneOffset.UTC));
+  }
+
+  private DataFile upload(Engine engine, Record... rows) throws IOException {
+    return engine.upload(node.loop.nonce(), List.of(rows));
+  }
+
+  private Instant ago(int hours) {
+    return Instant.ofEpochMilli(node.loop.wallMs() - hours * HOUR_MS);
+  }
+
   private String row(int n, int hoursOld) {
-    Instant at = Instant.ofEpochMilli(node.loop.wallMs() - hoursOld * HOUR_MS);
-    return "{'robot': 1, 'n': %d, 'ts': '%s'}\n".formatted(n, at);
+
+    return "{'robot': 1, 'n': %d, 'ts': '%s'}\n".formatted(n, ago(hoursOld));
   }
 }

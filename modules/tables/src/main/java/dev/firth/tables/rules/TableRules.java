@@ -119,6 +119,9 @@ public final class TableRules {
     }
     Expiry.check(after.properties());
     UpkeepRules.of(after.properties(), after.schema());
+    if (before != null) {
+      UpkeepRules.requireSameColumn(before, after);
+    }
     return judge(() -> NameMappings.update(withStreams(name, before, after)));
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
@@ -57,10 +58,22 @@ public record UpkeepRules(
           || nullCounts.getOrDefault(column.fieldId(), 1L) > 0) {
         return Long.MAX_VALUE;
       }
-      return switch (Conversions.<Object>fromByteBuffer(column.type(), bound)) {
+      return timeMs(Conversions.fromByteBuffer(column.type(), bound));
+    }
+
+    /** False only if a file's rows are all later than the start of 1970. */
+    public boolean mayHaveZero(@Nullable Map<Integer, ByteBuffer> lowerBounds) {
+      ByteBuffer bound = lowerBounds == null ? null : lowerBounds.get(column.fieldId());
+      return bound == null
+          || Conversions.<Number>fromByteBuffer(column.type(), bound).longValue() <= 0;
+    }
+
+    /** The end of a date, or a timestamp, from Iceberg's internal form. A null never grows old. */
+    public static long timeMs(@Nullable Object value) {
+      return switch (value) {
         case Integer day -> TimeUnit.DAYS.toMillis(day + 1L) - 1;
         case Long micros -> Math.floorDiv(micros, 1000);
-        default -> Long.MAX_VALUE;
+        case null, default -> Long.MAX_VALUE;
       };
     }
   }
@@ -122,6 +135,21 @@ public record UpkeepRules(
     }
     return Optional.of(
         new MaxAge(column, Settings.number(properties, RETENTION_MS, 0, Long.MAX_VALUE)));
+  }
+
+  /**
+   * The property goes by name, so renames alone could make another column decide what is dropped.
+   */
+  static void requireSameColumn(TableMetadata before, TableMetadata after) {
+    String name = after.properties().get(RETENTION_COLUMN);
+    if (name != null
+        && name.equals(before.properties().get(RETENTION_COLUMN))
+        && before.schema().asStruct().field(name).fieldId()
+            != after.schema().asStruct().field(name).fieldId()) {
+      throw invalid(
+          "Another column cannot take the name '%s' while %s names it. Change or remove the retention first"
+              .formatted(name, RETENTION_COLUMN));
+    }
   }
 
   private static FirthException invalid(String message) {
