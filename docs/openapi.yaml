@@ -323,7 +323,7 @@ paths:
                       properties:
                         bucket: { type: integer }
                         offset: { type: integer, format: int64 }
-                        start: { type: integer, format: int64, description: "Where the bucket began: 0, unless a doubling made it" }
+                        start: { type: integer, format: int64, description: "Where the bucket began: 0, unless a doubling made it or the table has reused a name" }
                         parent: { type: [integer, "null"], description: The bucket that had its keys below `start` }
         default: { $ref: "#/components/responses/Error" }
 

@@ -1,6 +1,7 @@
 """librdkafka's consumers in groups, in Python and as kcat."""
 
 import contextlib
+import functools
 import json
 import os
 import signal
@@ -107,6 +108,30 @@ def poll_until(done: Callable[[], object], what: str, *members: Member) -> None:
 def read_up_to(end: int, *members: Member) -> None:
     poll_until(lambda: sum(len(x.numbers) for x in members) >= end, f"{end} records", *members)
     assert sorted(n for each in members for n in each.numbers) == list(range(end))
+
+
+def test_members_read_all_of_a_table_that_is_made_again(cluster: DevCluster, table: str) -> None:
+    create(cluster, table, 1)
+    write(cluster, table, range(10))
+    with (
+        member(cluster, table, "eager") as classic,
+        member(cluster, table, "consumer", group_id=table + "-2") as newer,
+    ):
+        both = classic, newer
+        poll_until(lambda: all(len(x.numbers) == 10 for x in both), "the old rows", *both)
+        cluster.catalog().purge_table(table)
+        create(cluster, table, 1)
+        write(cluster, table, range(10, 40))
+
+        for each in both:
+            first = eventually(functools.partial(next_record, each.consumer), "a new row", 120)
+            assert json.loads(first.value())["n"] == 10
+
+
+def next_record(consumer: Any) -> Any:
+    """Passes over the errors that say that a table is missing."""
+    record = consumer.poll(0.1)
+    return None if record is None or record.error() else record
 
 
 @pytest.mark.parametrize("kind", KINDS)

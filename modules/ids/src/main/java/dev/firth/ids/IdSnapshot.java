@@ -23,12 +23,16 @@ public record IdSnapshot(
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Digests> digests,
     boolean sha256Only,
     boolean homed) {
-  public static final IdSnapshot EMPTY =
-      new IdSnapshot(0, List.of(), List.of(), List.of(), true, true);
+  public static final IdSnapshot EMPTY = emptyAt(0);
 
   public IdSnapshot {
     sha256Only |= runs.isEmpty();
     homed |= runs.isEmpty();
+  }
+
+  /** That of a bucket which begins at this offset. */
+  public static IdSnapshot emptyAt(long offset) {
+    return new IdSnapshot(offset, List.of(), List.of(), List.of(), true, true);
   }
 
   /** The range of an object that holds the directory of one immutable set of IDs. */

@@ -132,7 +132,8 @@ class HttpTest {
     cluster.send(0, "DELETE", "/iceberg/v1/namespaces/fleet/tables/" + name, "");
     cluster.createTable(table, 4);
 
-    assertThat(cluster.write(1, table, "w:2", row("r", 2)).text()).contains("\"offset\":0");
+    assertThat(cluster.write(1, table, "w:2", row("r", 2)).text())
+        .contains("\"offset\":10000000000");
   }
 
   @Test

@@ -194,7 +194,7 @@ class JavaClientTest {
         .hasMessageContaining("dropped");
     WriteResult first = robot.table("java.again").write(List.of(Map.of("k", 1))).join();
 
-    assertThat(first.parts().getFirst().offset()).isZero();
+    assertThat(first.parts().getFirst().offset()).isEqualTo(10_000_000_000L);
     assertThatThrownBy(robot::close).hasMessageContaining("A write failed");
   }
 

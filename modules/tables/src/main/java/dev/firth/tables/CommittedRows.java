@@ -27,6 +27,9 @@ public interface CommittedRows {
    */
   CompletableFuture<Long> start(TableRef table, int bucket);
 
+  /** Fails as a read would if the table has been dropped. It is for those who keep a page. */
+  CompletableFuture<Void> confirm(TableRef table);
+
   /** The lowest offset that can be read. It is never below {@link StreamTable#start}. */
   CompletableFuture<Long> earliest(TableRef table, int bucket);
 

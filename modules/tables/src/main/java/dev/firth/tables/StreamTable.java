@@ -4,6 +4,7 @@ import dev.firth.rows.StreamLayout;
 import dev.firth.tables.head.Progress;
 import dev.firth.tables.rules.StreamRules;
 import dev.firth.wire.TableRef;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -48,7 +49,9 @@ public record StreamTable(
         progress.dropping(),
         Boolean.parseBoolean(table.properties().get(ImportTables.INFERRED_PROPERTY)),
         StreamRules.minOwners(table.properties()),
-        progress.starts());
+        progress.starts().isEmpty() && progress.origin() > 0
+            ? Collections.nCopies(progress.buckets(), progress.origin())
+            : progress.starts());
   }
 
   /** A head from before a doubling holds nothing of the buckets that it lacks. */
@@ -62,6 +65,11 @@ public record StreamTable(
    */
   public long start(int bucket) {
     return bucket < starts.size() ? starts.get(bucket) : 0;
+  }
+
+  /** Where its first buckets began. That is 0 unless an earlier table had its name. */
+  public long origin() {
+    return start(0);
   }
 
   /** The bucket that had this one's keys below its {@link #start}, or -1 if there is none. */

@@ -148,6 +148,6 @@ final class CommitTest {
                 owner.commitUrgently(old.ref(), List.of(cluster.flush(old, 0, 0, 1)))))
         .isEmpty();
     assertThat(cluster.loop.await(owner.load(old.ref()))).isEmpty();
-    assertThat(cluster.commit(1, successor)).containsExactly(0L);
+    assertThat(cluster.commit(1, successor)).containsExactly(successor.origin());
   }
 }

@@ -46,6 +46,7 @@ final class DamagedDropTest {
         .as("only the metadata says whether gc.enabled protects the files")
         .hasSize(metadataLost ? 2 : 0);
     StreamTable next = cluster.create(1);
-    assertThat(cluster.commit(node, next, cluster.flush(next, 0, 0, 3))).containsExactly(3L);
+    assertThat(cluster.commit(node, next, cluster.flush(next, 0, next.origin(), next.origin() + 3)))
+        .containsExactly(next.origin() + 3);
   }
 }

@@ -66,7 +66,7 @@ final class Adoption {
    */
   CompletableFuture<Read> confirm(KnownTable table, Read read) {
     StreamTable head = table.outline();
-    return read.etag() == null && (head.committed(read.bucket()) > 0 || head.doubled())
+    return read.etag() == null && (head.committed(read.bucket()) > head.origin() || head.doubled())
         ? records.read(read.table(), read.bucket())
         : completedFuture(read);
   }

@@ -12,6 +12,7 @@ import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Marks;
 import dev.firth.store.Stored;
+import dev.firth.tables.StreamTable;
 import dev.firth.tables.head.Evidence;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
@@ -36,6 +37,11 @@ public final class BucketRecords {
     Evidence evidence() {
       return new Evidence(
           table, bucket, record.committedBelow(), record.buckets(), record.closed());
+    }
+
+    /** What the bucket goes on from, if nobody has written under this record. */
+    public IdSnapshot ids(StreamTable head) {
+      return etag == null ? IdSnapshot.emptyAt(head.origin()) : record.ids();
     }
   }
 

@@ -324,7 +324,7 @@ public final class Directory {
     }
     Member chosen = place(read, table.outline());
     return records
-        .handOver(read, chosen, read.record().ids(), read.record().tails())
+        .handOver(read, chosen, read.ids(table.outline()), read.record().tails())
         .thenCompose(
             next -> {
               boolean won = next.record().ownedBy(chosen);

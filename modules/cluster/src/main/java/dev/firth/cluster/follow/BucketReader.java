@@ -1,6 +1,7 @@
 package dev.firth.cluster.follow;
 
 import dev.firth.tables.BucketPage;
+import dev.firth.tables.CommittedRows;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.TableName;
@@ -37,6 +38,7 @@ public interface BucketReader {
    * ErrorCode#OFFSET_NOT_KEPT} or {@link ErrorCode#OFFSET_BEYOND_END}, and with {@link
    * ErrorCode#OVERLOADED} while this node has too many reads. Cancelling the result ends the wait.
    *
+   * @param offset 0 stands for the table's {@linkplain StreamTable#origin origin}
    * @param maxBytes in the row format. One row is given however large it is.
    */
   CompletableFuture<BucketPage> read(
@@ -46,6 +48,9 @@ public interface BucketReader {
    * The HTTP address of the other node that last served the bucket to this one, if there is one.
    */
   Optional<String> ownerUrl(TableRef table, int bucket);
+
+  /** See {@link CommittedRows#confirm}. */
+  CompletableFuture<Void> confirm(TableRef table);
 
   /** The same table, with the starts of buckets that its head lacks, as found in its files. */
   CompletableFuture<StreamTable> withStarts(StreamTable table);

@@ -85,9 +85,15 @@ public final class LogReader implements BucketReader {
         bucket,
         allowedMs,
         (route, abandoned) -> {
-          Read read = new Read(route, offset, bytes, untilMs, waitMs != NO_WAIT, abandoned);
-          return route.isInFiles(offset) ? fromFiles(read) : fromOwner(read);
+          long from = offset == 0 ? route.table.outline().origin() : offset;
+          Read read = new Read(route, from, bytes, untilMs, waitMs != NO_WAIT, abandoned);
+          return route.isInFiles(from) ? fromFiles(read) : fromOwner(read);
         });
+  }
+
+  @Override
+  public CompletableFuture<Void> confirm(TableRef table) {
+    return committed.confirm(table);
   }
 
   @Override

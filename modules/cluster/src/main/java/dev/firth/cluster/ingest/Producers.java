@@ -164,9 +164,13 @@ final class Producers {
    * epoch's first batch has any logged record, it has the last record of a logged batch.
    */
   private boolean overlaps(Share first, Digest logged) {
+    long origin = table.known().outline().origin();
     LongBuffer hashes = first.batch().recordHashes().asLongBuffer();
     return IntStream.range(0, hashes.limit())
-        .anyMatch(i -> ProducerIds.endsWith(logged.value(), hashes.get(i), bucket.nextOffset()));
+        .anyMatch(
+            i ->
+                ProducerIds.endsWith(
+                    logged.value() - origin, hashes.get(i), bucket.nextOffset() - origin));
   }
 
   /** The records may be new and only equal, so they must not be acknowledged. */

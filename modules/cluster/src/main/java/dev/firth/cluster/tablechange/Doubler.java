@@ -151,7 +151,7 @@ public final class Doubler {
     } else if (record.owner() == null && record.tails().isEmpty()) {
       return directory
           .verify(table, read)
-          .thenCompose(_ -> records.split(read, record.ids(), close.buckets()))
+          .thenCompose(_ -> records.split(read, read.ids(table.outline()), close.buckets()))
           .thenCompose(next -> split(table, next, close));
     }
     return directory

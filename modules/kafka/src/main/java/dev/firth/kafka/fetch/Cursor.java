@@ -17,6 +17,9 @@ final class Cursor {
   /** How long a read waits at the end of a log. Each empty page also brings news of doublings. */
   private static final long LONG_WAIT_MS = 5_000;
 
+  /** A page from an owner's memory was current when it was read. It is trusted for so long. */
+  private static final long TRUSTED_MS = 1_000;
+
   /** What the last page showed of the rows from {@link #offset} on. */
   private enum Lag {
     UNKNOWN,
@@ -204,7 +207,15 @@ final class Cursor {
     page = found;
   }
 
-  private void dropPage() {
+  /** The table of its page, if that must be shown to exist before more of the page is sent. */
+  @Nullable TableRef unconfirmedTable() {
+    return page != null
+            && (offset < page.table().committed(bucket) || readMs < loop.nowMs() - TRUSTED_MS)
+        ? table
+        : null;
+  }
+
+  void dropPage() {
     page = null;
     memory.release();
   }

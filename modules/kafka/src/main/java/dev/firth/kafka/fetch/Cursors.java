@@ -6,6 +6,9 @@ import dev.firth.runtime.Loop;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.tables.BucketPage;
 import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +40,7 @@ final class Cursors {
   private static final long ERROR_DELAY_MS = 100;
 
   private static final long SHORT_WAIT_MS = 200;
+  private static final long CONFIRM_MS = 1_000;
 
   /** How long an answer waits for first reads, whatever the client's own wait is. */
   static final long START_MS = 2_500;
@@ -57,6 +61,7 @@ final class Cursors {
   private @Nullable Poll poll;
   private boolean reviewDue;
   private boolean sweepDue;
+  private boolean closed;
 
   Cursors(Loop loop, BucketReader reader, BodyBudget budget) {
     this.loop = loop;
@@ -85,11 +90,33 @@ final class Cursors {
     return cursor;
   }
 
+  /** Drops the pages that earlier Fetches have left, unless their tables are known to exist. */
+  CompletableFuture<Void> confirm(Collection<Cursor> wanted) {
+    Map<TableRef, List<Cursor>> byTable = new HashMap<>();
+    for (Cursor cursor : wanted) {
+      if (cursor.unconfirmedTable() instanceof TableRef table) {
+        byTable.computeIfAbsent(table, _ -> new ArrayList<>()).add(cursor);
+      }
+    }
+    return Futures.each(
+        byTable.entrySet(),
+        held ->
+            Futures.within(loop, CONFIRM_MS, "Reading a head", reader.confirm(held.getKey()))
+                .exceptionally(
+                    _ -> {
+                      held.getValue().forEach(Cursor::dropPage);
+                      return null;
+                    }));
+  }
+
   /**
    * Reads, and completes when the cursors hold enough or an error, or when the time is up. It waits
    * for all first reads, or a client that seldom fetches would only ever get its fastest partition.
    */
   CompletableFuture<Void> await(List<Cursor> wanted, int minBytes, long waitMs) {
+    if (closed) {
+      return Futures.done();
+    }
     Poll started = new Poll(wanted, minBytes, loop.nowMs(), waitMs, new CompletableFuture<>());
     poll = started;
     List<Loop.Timer> timers =
@@ -108,6 +135,7 @@ final class Cursors {
 
   /** Ends all reads and frees their memory, as the connection has closed. */
   void close() {
+    closed = true;
     all().forEach(Cursor::close);
     cursors.clear();
     if (poll != null) {

@@ -114,7 +114,8 @@ public final class FetchApi {
     }
     long waitMs = Math.clamp(request.maxWaitMs(), 0, BucketReader.MAX_WAIT_MS);
     return cursors
-        .await(List.copyOf(wanted.keySet()), request.minBytes(), waitMs)
+        .confirm(wanted.keySet())
+        .thenCompose(_ -> cursors.await(List.copyOf(wanted.keySet()), request.minBytes(), waitMs))
         .thenCompose(
             _ -> fill(wanted.values(), Math.min(request.maxBytes(), MAX_ANSWER_BYTES), call))
         .thenApply(_ -> answer);

@@ -252,11 +252,6 @@ final class ClassicMembership implements Membership {
   }
 
   @Override
-  public void evictReadersOf(String table) {
-    removeAll(member -> member.joined().tables().contains(table));
-  }
-
-  @Override
   public boolean expire() {
     long nowMs = clockMs.getAsLong();
     offeredIds.values().removeIf(untilMs -> untilMs < nowMs);

@@ -235,12 +235,6 @@ final class ConsumerMembership implements Membership {
   }
 
   @Override
-  public void evictReadersOf(String table) {
-    // A member that has seen the table missing no longer lists it, but may still commit in it.
-    removeAll(member -> member.subscription.among(List.of(table)).contains(table));
-  }
-
-  @Override
   public boolean expire() {
     return removeAll(member -> member.isOverdue(clockMs.getAsLong()));
   }

@@ -145,16 +145,9 @@ final class Group {
             request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
   }
 
-  /**
-   * Takes in what a lookup has found. The readers of a table that has been dropped and made again
-   * must join anew, or they would read and commit in the new table at the old one's offsets.
-   */
+  /** Takes in what a lookup has found. */
   void observe(Collection<Topic> topics) {
-    for (Topic topic : topics) {
-      if (offsets.forgetPredecessor(topic)) {
-        members().evictReadersOf(topic.name());
-      }
-    }
+    topics.forEach(offsets::forgetPredecessor);
   }
 
   /** Forgets what was kept for members that have gone. */

@@ -35,9 +35,6 @@ sealed interface Membership permits ClassicMembership, ConsumerMembership {
   /** Removes a member. An administrator names a static one by its instance ID alone. */
   void remove(String memberId, @Nullable String instanceId);
 
-  /** Removes the members that subscribe to a table. They lose their partitions and join again. */
-  void evictReadersOf(String table);
-
   /** Removes the members whose time is up, and tells whether anything has changed. */
   boolean expire();
 }

@@ -53,11 +53,11 @@ final class Offsets {
     return Collections.unmodifiableSet(tables.keySet());
   }
 
-  /** Forgets an earlier table of this one's name, and tells whether there was one. */
-  boolean forgetPredecessor(Topic topic) {
-    return tables.get(topic.name()) instanceof Table known
-        && !known.uuid().equals(topic.uuid())
-        && tables.remove(topic.name(), known);
+  /** Forgets any earlier table of this one's name. */
+  void forgetPredecessor(Topic topic) {
+    if (tables.get(topic.name()) instanceof Table known && !known.uuid().equals(topic.uuid())) {
+      tables.remove(topic.name());
+    }
   }
 
   /**
@@ -75,6 +75,8 @@ final class Offsets {
   void commit(Topic topic, int partition, Committed committed) {
     if (committed.metadata().length() > GroupLimits.METADATA_CHARS) {
       throw Errors.OFFSET_METADATA_TOO_LARGE.exception();
+    } else if (topic.isOfPredecessor(committed.offset())) {
+      throw Errors.OFFSET_OUT_OF_RANGE.exception();
     }
     begin(topic, topic.partitions());
     Map<Integer, Committed> offsets = requireNonNull(tables.get(topic.name())).offsets();

@@ -7,7 +7,7 @@ import java.util.UUID;
  * A streaming table, as groups need to know it.
  *
  * @param firstPartitions how many it had before any doubling
- * @param starts each partition's first offset, which is above 0 only if a doubling has added it
+ * @param starts each partition's first offset
  */
 record Topic(String name, UUID uuid, int firstPartitions, List<Long> starts) {
   int partitions() {
@@ -16,5 +16,10 @@ record Topic(String name, UUID uuid, int firstPartitions, List<Long> starts) {
 
   boolean has(int partition) {
     return partition >= 0 && partition < partitions();
+  }
+
+  /** Whether the offset is one of a dropped table of this name. 0 stands for any table's start. */
+  boolean isOfPredecessor(long offset) {
+    return offset > 0 && offset < starts.getFirst();
   }
 }

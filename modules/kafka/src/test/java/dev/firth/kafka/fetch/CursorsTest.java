@@ -11,6 +11,8 @@ import dev.firth.runtime.ManualLoop;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.tables.BucketPage;
 import dev.firth.tables.StreamTable;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
@@ -40,7 +42,7 @@ class CursorsTest {
   private final BodyBudget budget = new BodyBudget(1 << 30, loop::nowMs);
   private final List<Read> reads = new ArrayList<>();
   private final Cursors cursors = new Cursors(loop, new Reader(), budget);
-  private final TableRef ref = new TableRef(UUID.randomUUID(), NAME);
+  private TableRef ref = new TableRef(UUID.randomUUID(), NAME);
   private int buckets = 100;
 
   @Test
@@ -123,6 +125,20 @@ class CursorsTest {
   }
 
   @Test
+  void aPageIsKeptOnlyWhileItsTableExists() {
+    fetch(0);
+    give(0, 10, 2);
+    Cursor cursor = cursors.seek(NAME, 0, 0);
+    loop.advance(1_500);
+    assertThat(cursors.confirm(List.of(cursor))).isCompleted();
+    assertThat(cursor.page()).isNotNull();
+
+    ref = new TableRef(UUID.randomUUID(), NAME);
+    assertThat(cursors.confirm(List.of(cursor))).isCompleted();
+    assertThat(cursor.page()).isNull();
+  }
+
+  @Test
   void aDoublingIsReportedOnce() {
     fetch(0);
     buckets *= 2;
@@ -170,6 +186,13 @@ class CursorsTest {
   }
 
   private final class Reader implements BucketReader {
+    @Override
+    public CompletableFuture<Void> confirm(TableRef table) {
+      return table.equals(ref)
+          ? completedFuture(null)
+          : CompletableFuture.failedFuture(new FirthException(ErrorCode.STALE_TABLE, "dropped"));
+    }
+
     @Override
     public CompletableFuture<StreamTable> withStarts(StreamTable known) {
       throw new UnsupportedOperationException();

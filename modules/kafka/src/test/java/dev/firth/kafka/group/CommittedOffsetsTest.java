@@ -179,12 +179,14 @@ class CommittedOffsetsTest extends GroupStories {
   }
 
   @Test
-  void aTableThatIsMadeAgainHasNoOffsetsAndItsReadersStartOver() {
+  void aTableThatIsMadeAgainTakesNoOffsetOfTheOldOne() {
     JoinGroupResponseData member = joinAlone();
     accept(commit(member, 0, 1_000));
-    cluster.create(TABLE, 4);
-    expect(Errors.UNKNOWN_MEMBER_ID, commit(member, 0, 1_001));
+    cluster.create(TABLE, 4, 5_000);
+    expect(Errors.OFFSET_OUT_OF_RANGE, commit(member, 0, 1_001));
     assertThat(cluster.offsets(node, 0)).containsExactly(-1L);
+    accept(commit(member, 0, 5_001));
+    assertThat(cluster.offsets(node, 0)).containsExactly(5_001L);
   }
 
   @Test

@@ -92,9 +92,9 @@ class ConsumerProtocolTest extends GroupStories {
     assertThat(given(beat("a", 1), 1)).isEmpty();
     expect(Errors.UNKNOWN_TOPIC_OR_PARTITION, commit("a", 1, 0, 600));
 
-    cluster.create(TABLE, 4);
+    cluster.create(TABLE, 4, 5_000);
 
-    expect(Errors.UNKNOWN_MEMBER_ID, commit("a", 1, 0, 600));
+    expect(Errors.OFFSET_OUT_OF_RANGE, commit("a", 1, 0, 600));
     assertThat(cluster.offsets(node, 0)).containsExactly(-1L);
   }
 

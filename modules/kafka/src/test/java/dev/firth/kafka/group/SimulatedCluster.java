@@ -40,8 +40,12 @@ final class SimulatedCluster {
   }
 
   void create(String table, int partitions) {
+    create(table, partitions, 0);
+  }
+
+  void create(String table, int partitions, long origin) {
     UUID uuid = new UUID(loop.random().nextLong(), loop.random().nextLong());
-    topics.put(table, new Topic(table, uuid, partitions, Collections.nCopies(partitions, 0L)));
+    topics.put(table, new Topic(table, uuid, partitions, Collections.nCopies(partitions, origin)));
   }
 
   void doubleAt(long start) {

@@ -63,7 +63,7 @@ public final class FollowChecker {
 
   /** The end of the rows that anything rests on by now. */
   public long end(UUID table, int bucket) {
-    return ledger.history(table, bucket).rows.size();
+    return ledger.origin(table) + ledger.history(table, bucket).rows.size();
   }
 
   /** The end of the rows that are committed, or whose writers have been answered. */
@@ -73,7 +73,7 @@ public final class FollowChecker {
     while (end > history.committed && !history.rows.get(end - 1).acknowledged()) {
       end--;
     }
-    return end;
+    return ledger.origin(table) + end;
   }
 
   /** {@code least} is the {@link #acknowledgedEnd} from before the question. */
@@ -92,7 +92,7 @@ public final class FollowChecker {
             ? history.start == 0
             : ledger.history(table, parent).splits.values().stream()
                 .anyMatch(split -> split.upper() == history);
-    if (start != history.start || !isParent) {
+    if (start != ledger.origin(table) + history.start || !isParent) {
       world.fail("follower's order", history + " does not go on from " + parent + " at " + start);
     }
   }
@@ -100,18 +100,20 @@ public final class FollowChecker {
   /** Only committed rows can expire. */
   public void toldNotKept(UUID table, int bucket, long offset, long earliest) {
     History history = ledger.history(table, bucket);
-    if (earliest <= offset || earliest > history.committed) {
+    if (earliest <= offset || earliest > ledger.origin(table) + history.committed) {
       world.fail(
           "follower's earliest", history + " refused " + offset + ", and begins at " + earliest);
     }
   }
 
-  private static long pastErasable(History history, long from, long to) {
-    long offset = from;
-    while (offset < Math.min(to, history.rows.size()) && history.rows.get((int) offset).erasable) {
+  private long pastErasable(History history, long from, long to) {
+    long origin = ledger.origin(history.table);
+    long offset = from - origin;
+    while (offset < Math.min(to - origin, history.rows.size())
+        && history.rows.get((int) offset).erasable) {
       offset++;
     }
-    return offset;
+    return origin + offset;
   }
 
   private void requireReached(History history, long offset, String rule) {
@@ -119,16 +121,18 @@ public final class FollowChecker {
     if (ledger.dropped(history.table)) {
       return;
     }
-    ledger.bundles.relyOn(history, offset);
-    if (offset > history.rows.size()) {
-      world.fail(rule, history + " has " + history.rows.size() + " rows, and not " + offset);
+    long rows = offset - ledger.origin(history.table);
+    ledger.bundles.relyOn(history, rows);
+    if (rows > history.rows.size()) {
+      world.fail(rule, history + " has " + history.rows.size() + " rows, and not " + rows);
     }
   }
 
   private void requireSameRows(History history, Field row, LoggedRows run) {
     ByteBuffer rows = run.bytes();
     int at = rows.position();
-    for (long offset = run.offset(); offset < run.endOffset(); offset++) {
+    long origin = ledger.origin(history.table);
+    for (long offset = run.offset() - origin; offset < run.endOffset() - origin; offset++) {
       if (offset < history.rows.size()) {
         Write write = history.rows.get((int) offset);
         int index = (int) (offset - write.offset);

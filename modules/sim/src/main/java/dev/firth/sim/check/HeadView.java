@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param table null while the name is free, or only reserved
  * @param dropping whether it has left the catalog, and waits for its last rows
+ * @param offsets counted from the origin
  * @param committed the IDs of the imports that it marks as committed
  * @param checkpoint the key of a metadata file
  * @param metadata the key of the file that readers are sent to
@@ -23,6 +24,7 @@ record HeadView(
     long counter,
     @Nullable UUID table,
     boolean dropping,
+    long origin,
     List<Long> offsets,
     List<String> committed,
     String checkpoint,
@@ -38,12 +40,19 @@ record HeadView(
     JsonNode head = Json.read(bytes, JsonNode.class);
     JsonNode table = head.path("table");
     boolean visible = table.isObject() && !table.path("reserved").asBoolean();
+    long origin = table.path("progress").path("origin").asLong();
     return new HeadView(
         TableName.parse(key.substring(PREFIX.length()).replace('/', '.')),
         head.required("counter").asLong(),
         visible ? UUID.fromString(table.required("uuid").asText()) : null,
         table.path("progress").path("dropping").asBoolean(),
-        table.path("progress").path("offsets").valueStream().map(JsonNode::asLong).toList(),
+        origin,
+        table
+            .path("progress")
+            .path("offsets")
+            .valueStream()
+            .map(at -> at.asLong() - origin)
+            .toList(),
         head.path("imports")
             .propertyStream()
             .filter(mark -> mark.getValue().path("state").asText().equals("COMMITTED"))

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
-/** The truth about one bucket, as the store's contents define it. */
+/**
+ * The truth about one bucket, as the store's contents define it. Its offsets count from its table's
+ * {@linkplain Ledger#origin origin}.
+ */
 final class History {
   /** A split of this bucket, and the epoch that closed it for that. */
   record Split(History upper, long epoch) {}

@@ -29,6 +29,7 @@ public final class Ledger {
   private final List<Bulk> bulks = new ArrayList<>();
   private final Map<TableName, UUID> tablesByName = new HashMap<>();
   private final Map<UUID, Long> versions = new HashMap<>();
+  private final Map<UUID, Long> origins = new HashMap<>();
   private final Map<UUID, Integer> buckets = new HashMap<>();
   private final Set<UUID> dropped = new HashSet<>();
   private final Set<UUID> unlisted = new HashSet<>();
@@ -171,7 +172,7 @@ public final class Ledger {
     } else if (write.inherited && !(ack.duplicate() && ack.offset() == Answer.Ack.NO_OFFSET)) {
       world.fail("P3 offset", write + " was logged before its bucket was split, but got " + ack);
     } else if (ack.rows() != write.rowCount
-        || (ack.offset() != write.offset
+        || (ack.offset() != origin(write.history.table) + write.offset
             && !(ack.duplicate() && ack.offset() == Answer.Ack.NO_OFFSET))) {
       world.fail("P3 offset", write + " lies at " + write.offset + ", but got " + ack);
     } else if (!ack.duplicate() && ack.epoch() != write.epoch) {
@@ -246,6 +247,24 @@ public final class Ledger {
 
   int buckets(UUID table) {
     return buckets.getOrDefault(table, 0);
+  }
+
+  /** The offset at which the table's first buckets begin. */
+  long origin(UUID table) {
+    return origins.getOrDefault(table, 0L);
+  }
+
+  /** A table keeps its origin, which lies above all offsets of the last table of its name. */
+  void publishOrigin(TableName name, UUID table, long origin) {
+    boolean fits = origins.computeIfAbsent(table, _ -> origin) == origin;
+    if (tablesByName.get(name) instanceof UUID last && !last.equals(table)) {
+      for (int bucket = 0; bucket < buckets(last); bucket++) {
+        fits &= origin > origin(last) + history(last, bucket).rows.size();
+      }
+    }
+    if (!fits) {
+      world.fail("P3 offset", name + " begins at " + origin);
+    }
   }
 
   /** Nobody may learn of a doubling until every bucket has been split. */

@@ -82,7 +82,8 @@ final class LogChecker {
     for (SegmentView.Share share : part.shares()) {
       History history = ledger.history(share.table(), share.bucket());
       Tenure tenure = new Tenure(share.table(), share.bucket(), share.epoch());
-      long expected = log.offsets.getOrDefault(tenure, (long) history.rows.size());
+      long expected =
+          log.offsets.getOrDefault(tenure, ledger.origin(share.table()) + history.rows.size());
       log.offsets.put(tenure, expected + share.rowCount());
       boolean owns = history.owner.equals(incarnation) && history.epoch == share.epoch();
       // Nodes that have not yet heard of a drop may log anything, and none of it is ever read.

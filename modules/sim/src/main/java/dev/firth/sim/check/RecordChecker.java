@@ -126,7 +126,8 @@ final class RecordChecker {
     } else if (next.closed() && !ledger.dropped(table)) {
       world.fail("P2 not lost", history + " was closed, though its table lives");
     } else if (!ledger.dropped(table)
-        && (next.ids().through() != history.rows.size() || !namesAllUncommitted(next, history))) {
+        && (next.ids().through() != ledger.origin(table) + history.rows.size()
+            || !namesAllUncommitted(next, history))) {
       world.fail(
           "handoff is whole",
           "%s has %d rows and %d committed, and changed hands as %s"
@@ -159,20 +160,22 @@ final class RecordChecker {
    * that holds its rows. A record that splits its bucket may have none.
    */
   private boolean namesAllUncommitted(BucketRecord next, History history) {
-    long offset = next.committedBelow();
+    long origin = ledger.origin(history.table);
+    long offset = next.committedBelow() - origin;
     if (offset > history.committed
         || (next.buckets() != history.splitUnder && !next.tails().isEmpty())) {
       return false;
     }
     for (Tail tail : next.tails()) {
-      if (tail.from() != offset
-          || tail.to() <= offset
-          || tail.to() > history.rows.size()
-          || history.rows.subList((int) offset, (int) tail.to()).stream()
+      long to = tail.to() - origin;
+      if (tail.from() - origin != offset
+          || to <= offset
+          || to > history.rows.size()
+          || history.rows.subList((int) offset, (int) to).stream()
               .anyMatch(write -> !tail.writer().id().equals(history.writers.get(write.epoch)))) {
         return false;
       }
-      offset = tail.to();
+      offset = to;
     }
     return offset == history.rows.size();
   }
@@ -188,7 +191,8 @@ final class RecordChecker {
         .getOrDefault(id, Map.of())
         .forEach(
             (history, to) -> {
-              if (history.committed < to && !ledger.dropped(history.table)) {
+              if (ledger.origin(history.table) + history.committed < to
+                  && !ledger.dropped(history.table)) {
                 world.fail(
                     "handoff is whole", id + " was retired with uncommitted rows of " + history);
               }
@@ -198,7 +202,8 @@ final class RecordChecker {
       if (history.owner.equals(id)) {
         checkpointed.remove(history);
         ledger.bundles.handedOn(history);
-        if (!ledger.dropped(history.table) && ids.through() != history.rows.size()) {
+        if (!ledger.dropped(history.table)
+            && ids.through() != ledger.origin(history.table) + history.rows.size()) {
           world.fail("handoff is whole", id + " was retired with writes in " + history);
         }
       }
@@ -214,8 +219,9 @@ final class RecordChecker {
     for (Holdings.Table table : Json.read(bytes, Holdings.class).tables()) {
       for (Holdings.Bucket bucket : table.buckets()) {
         History history = ledger.history(table.ref().uuid(), bucket.bucket());
-        ledger.bundles.relyOn(history, bucket.ids().through());
-        if (bucket.ids().through() > history.rows.size() && !ledger.dropped(history.table)) {
+        long through = bucket.ids().through() - ledger.origin(history.table);
+        ledger.bundles.relyOn(history, through);
+        if (through > history.rows.size() && !ledger.dropped(history.table)) {
           world.fail("durable prefix", key + " has write IDs beyond the log's end in " + history);
         } else if (bucket.epoch() == history.epoch) {
           checkpointed.put(history, bucket.ids());

@@ -121,6 +121,7 @@ final class TableChecker {
   }
 
   private void published(HeadView head, UUID uuid, Table table) {
+    ledger.publishOrigin(head.name(), uuid, head.origin());
     ledger.publishBuckets(uuid, head.offsets().size());
     if (!head.checkpoint().equals(table.checkpoint)) {
       byte[] metadata = store.peek(head.checkpoint());
@@ -202,7 +203,7 @@ final class TableChecker {
       for (int row = rows.nextClearBit(0);
           row < history.rows.size()
               && history.rows.get(row).erasable
-              && row < Integer.parseInt(offsets[bucket]);
+              && row < Long.parseLong(offsets[bucket]) - ledger.origin(uuid);
           row = rows.nextClearBit(row)) {
         rows.set(row);
       }

@@ -139,7 +139,11 @@ final class Versions {
       long value = requireNonNull(values.get(i));
       int lane =
           (int) (value < 0 ? -1 - (-1 - value) / Bulk.MAX_ROWS : requireNonNull(buckets.get(i)));
-      int row = (int) (value < 0 ? (-1 - value) % Bulk.MAX_ROWS : requireNonNull(offsets.get(i)));
+      int row =
+          Math.toIntExact(
+              value < 0
+                  ? (-1 - value) % Bulk.MAX_ROWS
+                  : requireNonNull(offsets.get(i)) - ledger.origin(table));
       if (!Long.valueOf(~value).equals(checks.get(i)) || (lane >= 0 && !logged(lane, row, value))) {
         world.fail(
             "P2 unaltered",

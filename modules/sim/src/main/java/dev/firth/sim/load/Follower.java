@@ -68,7 +68,7 @@ public final class Follower {
   private void followAll(StreamTable table) {
     for (int bucket = cursors.size(); bucket < table.layout().buckets(); bucket++) {
       checker.toldStart(table.ref().uuid(), bucket, table.start(bucket), table.parent(bucket));
-      if (table.start(bucket) > 0) {
+      if (table.start(bucket) > table.origin()) {
         world.mark("a follower goes on in a new bucket");
       }
       cursors.add(new Cursor(table.ref(), bucket, table.start(bucket)));

@@ -13,6 +13,7 @@ import dev.firth.tables.head.Contents;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.Purge;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
@@ -133,7 +134,7 @@ final class Draft {
 
   /** The next head, without a table whose files cannot be read. */
   Next dropUnread(Head.Table stored, boolean purge) {
-    drop(new TableRef(stored.uuid(), name), stored.progress().bucketRecords(), purge);
+    drop(new TableRef(stored.uuid(), name), stored.progress(), false, purge);
     return next(false, null);
   }
 
@@ -221,7 +222,8 @@ final class Draft {
     if (table != null || generation != create.generation()) {
       throw Refusals.taken(name, table != null && table.reserved());
     }
-    table = new TableDraft(uploads, nowMs, name, metadata, reserved);
+    long origin = dropped == null ? 0 : dropped.nextOrigin();
+    table = new TableDraft(uploads, nowMs, name, metadata, reserved, origin);
     dropped = null;
     generation++;
     if (create.requestId() != null) {
@@ -264,18 +266,20 @@ final class Draft {
 
   private boolean drop(boolean purge) {
     TableDraft gone = requireNonNull(table);
-    return drop(
-        gone.definition().ref(), gone.reserved() ? 0 : gone.progress().bucketRecords(), purge);
+    return drop(gone.definition().ref(), gone.progress(), gone.reserved(), purge);
   }
 
-  private boolean drop(TableRef gone, int buckets, boolean purge) {
+  private boolean drop(TableRef gone, Progress progress, boolean reserved, boolean purge) {
     if (purge) {
       String id = uploads.nonce();
       purges.put(id, gone.uuid());
       uploads.add(Keys.PURGES + id, Json.write(Purge.of(gone, uploads.counter(), id)));
     }
     abortImports();
-    dropped = new Head.Dropped(gone.uuid(), buckets);
+    dropped =
+        reserved
+            ? new Head.Dropped(gone.uuid(), 0, progress.origin())
+            : new Head.Dropped(gone.uuid(), progress.bucketRecords(), progress.nextOrigin());
     table = null;
     return true;
   }

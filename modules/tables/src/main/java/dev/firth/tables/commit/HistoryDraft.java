@@ -9,6 +9,7 @@ import dev.firth.tables.head.Contents;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.Released;
 import dev.firth.tables.head.Snap;
 import dev.firth.tables.manifest.ManifestList;
@@ -103,12 +104,12 @@ final class HistoryDraft {
     tail.add(snap);
   }
 
-  void replace(Metadata before, Metadata after, int buckets) {
+  void replace(Metadata before, Metadata after, Progress progress) {
     Released.between(before, after)
         .ifPresent(note -> uploads.add(newKey(Keys.RELEASED), Json.write(note)));
     checkpoint =
         ExpiryGuard.isMissing(before, after)
-            ? ExpiryGuard.add(after, uploads.snapshotId(), this::emptyList, buckets)
+            ? ExpiryGuard.add(after, uploads.snapshotId(), this::emptyList, progress)
             : ExpiryGuard.redate(after, this::emptyList);
     tail.clear();
     mustCheckpoint = true;
@@ -119,35 +120,35 @@ final class HistoryDraft {
     erased = true;
   }
 
-  boolean expire(Definition definition, int buckets) {
+  boolean expire(Definition definition, Progress progress) {
     Metadata before = metadata();
     Metadata after = Expiry.apply(before, definition.properties(), nowMs);
     boolean expired = after.hasLessThan(before);
     if (expired || mustCheckpoint) {
-      replace(before, after, buckets);
+      replace(before, after, progress);
     }
     return expired;
   }
 
-  boolean thin(Splice splice, Definition definition, int buckets) {
+  boolean thin(Splice splice, Definition definition, Progress progress) {
     Metadata before = metadata();
     Set<Long> kept = Expiry.kept(before, definition.properties(), nowMs).all();
     // Versions that were cut off go first, as nothing tells them apart once there is a root.
     Metadata reached = before.retain(new Ancestry(before).withAncestors(kept));
     Optional<Metadata> after =
         splice.apply(reached, kept, uploads.counter()).filter(_ -> splice.canFollow(before));
-    after.ifPresent(thinned -> replace(before, thinned, buckets));
+    after.ifPresent(thinned -> replace(before, thinned, progress));
     return after.isPresent();
   }
 
   /** The history for the next head. See {@link TableDraft#finish}. */
-  Head.History finish(Definition definition, int buckets, boolean publish) {
+  Head.History finish(Definition definition, Progress progress, boolean publish) {
     if (mustCheckpoint) {
-      return writeCheckpoint(definition, buckets);
+      return writeCheckpoint(definition, progress);
     } else if (tail.size() == requireNonNull(stored).tail().size()) {
       return stored;
     } else if (whole && checkpointDue(stored.tail(), definition)) {
-      return writeCheckpoint(definition, buckets);
+      return writeCheckpoint(definition, progress);
     }
     String key = newKey(Keys.METADATA);
     if (publish) {
@@ -158,9 +159,9 @@ final class HistoryDraft {
     return new Head.History(stored.checkpoint(), List.copyOf(tail), list, key, publish);
   }
 
-  Head.History writeCheckpoint(Definition definition, int buckets) {
+  Head.History writeCheckpoint(Definition definition, Progress progress) {
     mustCheckpoint = true;
-    expire(definition, buckets);
+    expire(definition, progress);
     List<Metadata.Previous> previous = new ArrayList<>(checkpoint.previous());
     if (stored != null) {
       previous.add(new Metadata.Previous(storedCheckpointMs, uploads.root() + stored.checkpoint()));

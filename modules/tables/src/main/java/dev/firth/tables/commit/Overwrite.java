@@ -133,7 +133,8 @@ public final class Overwrite {
     long deadline = counter + Keys.leaseFor(current.stream().mapToLong(Manifest::liveFiles).sum());
     ManifestCopier copier = new ManifestCopier(context, definition, deadline, snapshotId);
     boolean protectsStreamed =
-        !replace.discardsStreamed() && table.progress().offsets().stream().anyMatch(n -> n > 0);
+        !replace.discardsStreamed()
+            && table.progress().offsets().stream().anyMatch(n -> n > table.progress().origin());
     return readPartitions(definition)
         .thenCompose(
             _ -> {

@@ -87,7 +87,13 @@ final class TableDraft {
   }
 
   /** A new table. */
-  TableDraft(Uploads uploads, long nowMs, TableName name, Metadata metadata, boolean reserved) {
+  TableDraft(
+      Uploads uploads,
+      long nowMs,
+      TableName name,
+      Metadata metadata,
+      boolean reserved,
+      long origin) {
     this.uploads = uploads;
     this.nowMs = nowMs;
     this.reserved = reserved;
@@ -96,7 +102,7 @@ final class TableDraft {
     firstDefinitionCounter = definitionCounter;
     soundFrom = 0L;
     manifests = metadata.current().isEmpty() ? List.of() : null;
-    progress = Progress.start(StreamRules.buckets(definition.properties()), nowMs);
+    progress = Progress.start(StreamRules.buckets(definition.properties()), origin, nowMs);
     List<Snap> stamped = metadata.snapshots().stream().map(progress::stamp).toList();
     history = new HistoryDraft(uploads, nowMs, metadata.withSnapshots(stamped));
   }
@@ -135,7 +141,7 @@ final class TableDraft {
    * the checkpoint does, a swap that lost to it may have left an older file of the same number.
    */
   void writeLastMetadata() {
-    history.writeCheckpoint(definition, progress.buckets());
+    history.writeCheckpoint(definition, progress);
   }
 
   /** Tells whether that doubling was still under way. */
@@ -283,7 +289,7 @@ final class TableDraft {
       throw new FirthException(ErrorCode.CONFLICT, "The history changed during the erasure");
     }
     history.eraseMetadataLog();
-    history.replace(before, after.get(), progress.buckets());
+    history.replace(before, after.get(), progress);
   }
 
   /** Tells whether the hold has changed. */
@@ -359,7 +365,7 @@ final class TableDraft {
                         .nextWriter(definition)
                         .write(parent, side.manifests(), Summary.of(side.copies()), Map.of())
                         .snap());
-    history.replace(before, before.advanceSideBranches(tip), progress.buckets());
+    history.replace(before, before.advanceSideBranches(tip), progress);
   }
 
   void commitOutside(Change.Outside outside, boolean importOpen) {
@@ -415,7 +421,8 @@ final class TableDraft {
     definition = next;
     definitionCounter = uploads.counter();
     if (progress.buckets() == 0) {
-      progress = Progress.start(StreamRules.buckets(definition.properties()), nowMs);
+      progress =
+          Progress.start(StreamRules.buckets(definition.properties()), progress.origin(), nowMs);
     }
     if (rolledBack) {
       imported = imported.afterRollback();
@@ -433,7 +440,7 @@ final class TableDraft {
       hold = hold.ended();
     }
     manifests = null;
-    history.replace(before, after, progress.buckets());
+    history.replace(before, after, progress);
   }
 
   private void countArrival() {
@@ -458,12 +465,12 @@ final class TableDraft {
 
   /** Expires what is due, and tells whether anything was. */
   boolean expire() {
-    return history.expire(definition, progress.buckets());
+    return history.expire(definition, progress);
   }
 
   /** Tells whether the splice still applied. */
   boolean thin(Splice splice) {
-    return history.thin(splice, definition, progress.buckets());
+    return history.thin(splice, definition, progress);
   }
 
   /**
@@ -479,7 +486,7 @@ final class TableDraft {
         soundFrom,
         definitionCounter,
         progress,
-        history.finish(definition, progress.buckets(), publish),
+        history.finish(definition, progress, publish),
         imported,
         hold,
         new TreeMap<>(erasures),

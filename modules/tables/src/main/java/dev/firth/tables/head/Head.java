@@ -115,8 +115,13 @@ public record Head(
       String metadata,
       boolean published) {}
 
-  /** What is needed to close a dropped table's buckets. */
-  public record Dropped(UUID uuid, int buckets) {}
+  /**
+   * What is needed to close a dropped table's buckets.
+   *
+   * @param nextOrigin see {@link Progress#nextOrigin}
+   */
+  public record Dropped(
+      UUID uuid, int buckets, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long nextOrigin) {}
 
   /**
    * How many changes that must not be repeated have been made, and the IDs of the latest.

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param doubling whether they are being closed, to be doubled once more
  * @param dropping whether that doubling ends in a drop, which thus finds every row committed
  * @param starts for each bucket, the offset at which it began. Empty until a doubling.
+ * @param origin the offset at which its first buckets began. See {@link #nextOrigin}.
  */
 public record Progress(
     List<Long> offsets,
@@ -29,21 +30,43 @@ public record Progress(
     @JsonInclude(NON_DEFAULT) int doublings,
     @JsonInclude(NON_DEFAULT) boolean doubling,
     @JsonInclude(NON_DEFAULT) boolean dropping,
-    @JsonInclude(NON_EMPTY) List<Long> starts) {
+    @JsonInclude(NON_EMPTY) List<Long> starts,
+    @JsonInclude(NON_DEFAULT) long origin) {
   public static final String OFFSETS = "firth.offsets";
   public static final String COMPLETE_THROUGH = "firth.complete-through-ms";
   public static final String CUT = "firth.cut";
+
+  /** Half of this is more rows than a bucket's owner can hold uncommitted. */
+  private static final long ORIGIN_STEP = 10_000_000_000L;
 
   public Progress {
     starts = requireNonNullElse(starts, List.of());
   }
 
   public Progress(List<Long> offsets, List<Long> throughMs) {
-    this(offsets, throughMs, 0, false, false, List.of());
+    this(offsets, throughMs, 0, false, false, List.of(), 0);
   }
 
-  public static Progress start(int buckets, long nowMs) {
-    return new Progress(Collections.nCopies(buckets, 0L), Collections.nCopies(buckets, nowMs));
+  public static Progress start(int buckets, long origin, long nowMs) {
+    return new Progress(
+        Collections.nCopies(buckets, origin),
+        Collections.nCopies(buckets, nowMs),
+        0,
+        false,
+        false,
+        List.of(),
+        origin);
+  }
+
+  /**
+   * Where the next table of this name begins: above every offset that this one has given out, even
+   * for rows that a purge leaves uncommitted. Kafka's consumers know a table only by its name, so
+   * nothing else tells them that their offsets are another table's.
+   */
+  public long nextOrigin() {
+    return offsets.isEmpty()
+        ? origin
+        : Math.ceilDiv(Collections.max(offsets) + ORIGIN_STEP / 2, ORIGIN_STEP) * ORIGIN_STEP;
   }
 
   public int buckets() {
@@ -52,15 +75,16 @@ public record Progress(
 
   /** The same buckets, at the offsets and times of the other. */
   public Progress advancedTo(Progress other) {
-    return new Progress(other.offsets, other.throughMs, doublings, doubling, dropping, starts);
+    return new Progress(
+        other.offsets, other.throughMs, doublings, doubling, dropping, starts, origin);
   }
 
   public Progress beginDoubling() {
-    return new Progress(offsets, throughMs, doublings, true, dropping, starts);
+    return new Progress(offsets, throughMs, doublings, true, dropping, starts, origin);
   }
 
   public Progress beginDropping() {
-    return new Progress(offsets, throughMs, doublings, true, true, starts);
+    return new Progress(offsets, throughMs, doublings, true, true, starts, origin);
   }
 
   /** How many buckets may have records. A doubling writes the new ones' before it ends. */
@@ -70,14 +94,15 @@ public record Progress(
 
   /** Bucket b has become b and b + N, and both go on from where it ended. */
   public Progress doubled() {
-    List<Long> lower = starts.isEmpty() ? Collections.nCopies(buckets(), 0L) : starts;
+    List<Long> lower = starts.isEmpty() ? Collections.nCopies(buckets(), origin) : starts;
     return new Progress(
         twice(offsets),
         twice(throughMs),
         doublings + 1,
         false,
         dropping,
-        Stream.concat(lower.stream(), offsets.stream()).toList());
+        Stream.concat(lower.stream(), offsets.stream()).toList(),
+        origin);
   }
 
   private static List<Long> twice(List<Long> values) {

@@ -83,6 +83,11 @@ public final class Replay implements CommittedRows {
   }
 
   @Override
+  public CompletableFuture<Void> confirm(TableRef ref) {
+    return timeline(ref, 0, -1).thenAccept(_ -> {});
+  }
+
+  @Override
   public CompletableFuture<Long> start(TableRef ref, int bucket) {
     return ask(ref, bucket, Search::start);
   }

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotSummary;
 import org.jspecify.annotations.Nullable;
@@ -117,8 +118,12 @@ final class Timeline {
         // Streams began here if an earlier version had none, or if all their rows are added here.
         boolean began =
             (parsed.size() > 1 && !afterRoot)
-                || Arrays.stream(summary.offsets).sum() == summary.rows;
-        base = flushes && began ? new long[table.firstBuckets()] : summary.offsets;
+                || Arrays.stream(summary.offsets).map(end -> end - table.origin()).sum()
+                    == summary.rows;
+        base =
+            flushes && began
+                ? IntStream.range(0, table.firstBuckets()).mapToLong(table::start).toArray()
+                : summary.offsets;
         reached = base;
         survivors = summary.survivors;
         erasureRoot = survivors == null ? null : new Append(snap, summary, base);

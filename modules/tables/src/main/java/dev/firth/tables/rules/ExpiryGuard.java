@@ -55,7 +55,7 @@ public final class ExpiryGuard {
 
   /** Adds the branch, whose one snapshot is version 0: the table before it had any rows. */
   public static Metadata add(
-      Metadata metadata, long id, LongFunction<String> newEmptyList, int buckets) {
+      Metadata metadata, long id, LongFunction<String> newEmptyList, Progress progress) {
     ObjectNode snapshot = Json.MAPPER.createObjectNode();
     snapshot.put("sequence-number", 0).put("snapshot-id", id);
     snapshot.put(
@@ -64,8 +64,11 @@ public final class ExpiryGuard {
     ObjectNode summary = snapshot.put("manifest-list", newEmptyList.apply(id)).putObject("summary");
     summary.put("operation", DataOperations.APPEND).put(Snap.SYNTHETIC, "guard");
     summary.put(SnapshotSummary.TOTAL_RECORDS_PROP, "0");
-    if (buckets > 0) {
-      summary.put(Progress.OFFSETS, String.join(",", Collections.nCopies(buckets, "0")));
+    if (progress.buckets() > 0) {
+      summary.put(
+          Progress.OFFSETS,
+          String.join(
+              ",", Collections.nCopies(progress.buckets(), Long.toString(progress.origin()))));
     }
     ObjectNode refs = metadata.refs().deepCopy();
     refs.putObject(BRANCH)
