@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -21,6 +22,9 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -70,7 +74,8 @@ class ConsumerTest {
   }
 
   @Test
-  void givesBackThePartsOfRecordsAndFindsThemByTime() throws Exception {
+  void givesBackThePartsOfRecordsAndFindsThemByWhenTheyWereWritten() throws Exception {
+    long beforeMs = System.currentTimeMillis();
     cluster.createTable(
         "t.raw",
         "n int",
@@ -95,9 +100,8 @@ class ConsumerTest {
           .containsExactly(startMs + 1_000, startMs + 3_000, -1L);
       assertThat(records.getFirst().headers())
           .containsExactly(new RecordHeader("h", new byte[] {'1'}), new RecordHeader("h", null));
-      assertThat(
-              consumer.offsetsForTimes(Map.of(partition, startMs + 2_000)).get(partition).offset())
-          .isEqualTo(1);
+      assertThat(consumer.offsetsForTimes(Map.of(partition, beforeMs)).get(partition).offset())
+          .isEqualTo(0);
       assertThat(consumer.beginningOffsets(List.of(partition))).containsEntry(partition, 0L);
     }
   }
@@ -118,6 +122,31 @@ class ConsumerTest {
 
       consumer.seek(new TopicPartition("t.large", 0), 4);
       assertThatThrownBy(() -> take(consumer, 1)).isInstanceOf(OffsetOutOfRangeException.class);
+    }
+  }
+
+  @Test
+  void connectionsKeepNoCopiesOfAWideSchema() throws Exception {
+    String columns =
+        IntStream.range(0, 2_000).mapToObj("c%d long"::formatted).collect(Collectors.joining(","));
+    cluster.createTable("t.wide", columns, Map.of("firth.bucket-key", "c0", "firth.buckets", "1"));
+    cluster.write("t.wide", "{\"c0\": 1}");
+    var topic = new FetchRequestData.FetchTopic().setTopic("t.wide");
+    topic.partitions().add(new FetchRequestData.FetchPartition().setPartitionMaxBytes(1 << 20));
+    var fetch = new FetchRequest(new FetchRequestData().setTopics(List.of(topic)), (short) 12);
+    List<Socket> sockets = new ArrayList<>();
+
+    long before = Probes.liveHeapBytes();
+    for (int served = 0; served < 200; ) {
+      sockets.add(new Socket(InetAddress.getLoopbackAddress(), cluster.kafkaPort(0)));
+      var answer = (FetchResponseData) Probes.ask(sockets.getLast(), fetch);
+      served +=
+          answer.responses().getFirst().partitions().getFirst().records().sizeInBytes() > 0 ? 1 : 0;
+    }
+
+    assertThat(Probes.liveHeapBytes() - before).isLessThan(200 * 150_000);
+    for (Socket socket : sockets) {
+      socket.close();
     }
   }
 

@@ -44,6 +44,11 @@ public final class LogReader implements BucketReader {
   /** Stays below what a connection between nodes may have unsent. */
   private static final long FETCHING_BYTES = 12 << 20;
 
+  /**
+   * Of the rows that are being brought to a newer schema. With their copies they take thrice that.
+   */
+  private static final long PROJECTING_BYTES = 16 << 20;
+
   private final Loop loop;
   private final KnownTables tables;
   private final CommittedRows committed;
@@ -52,6 +57,7 @@ public final class LogReader implements BucketReader {
   private final SequencedMap<BucketLoad.Key, BucketRoute> routes = new LinkedHashMap<>();
 
   private final Gate fetching = new Gate(FETCHING_BYTES);
+  private final Gate projecting = new Gate(PROJECTING_BYTES);
   private int calls;
 
   /** {@code finder} throws while the node is not in the cluster. */
@@ -146,13 +152,30 @@ public final class LogReader implements BucketReader {
   }
 
   private CompletableFuture<Optional<BucketPage>> fromFiles(Read read) {
+    return readFiles(read, stored -> pageInTurn(read, stored));
+  }
+
+  /** A read that must wait for room lets go of its rows, and asks for them again. */
+  private CompletableFuture<Optional<BucketPage>> pageInTurn(Read read, BucketPage stored) {
+    if (RowProjection.areCurrent(stored.table().layout(), stored.rows())) {
+      return page(read, stored);
+    } else if (projecting.admits(stored.bytes())) {
+      return projecting.run(stored.bytes(), () -> page(read, stored));
+    }
+    return projecting.run(
+        stored.bytes(),
+        () -> read.abandoned.getAsBoolean() ? again() : readFiles(read, same -> page(read, same)));
+  }
+
+  private CompletableFuture<Optional<BucketPage>> readFiles(
+      Read read, Function<BucketPage, CompletableFuture<Optional<BucketPage>>> then) {
     return committed
         .read(read.table(), read.route.bucket, read.offset, read.maxBytes)
         .thenCompose(
             stored -> {
               read.route.filesEndAt(stored.end());
               counters.add(Counters.Name.FOLLOWER_FILE_BYTES, stored.bytes());
-              return stored.next() > read.offset ? page(read, stored) : again();
+              return stored.next() > read.offset ? then.apply(stored) : again();
             });
   }
 

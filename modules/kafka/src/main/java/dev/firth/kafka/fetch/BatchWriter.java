@@ -12,8 +12,10 @@ import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -81,23 +83,22 @@ final class BatchWriter {
         : new BatchWriter(page, columns, maxBytes, memory).fill(maxBytes, maxAloneBytes);
   }
 
-  /** A batch without records moves a client past a gap, as after Kafka's compaction. */
+  /**
+   * A control record at the gap's last offset moves a client past it, and no application sees it.
+   * librdkafka would take batches without records for a record that is too large to fetch.
+   */
   private static Batch gapUpTo(long next) {
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    DefaultRecordBatch.writeEmptyHeader(
-        header,
-        RecordBatch.CURRENT_MAGIC_VALUE,
-        RecordBatch.NO_PRODUCER_ID,
-        RecordBatch.NO_PRODUCER_EPOCH,
-        RecordBatch.NO_SEQUENCE,
-        next - 1,
-        next - 1,
-        RecordBatch.NO_PARTITION_LEADER_EPOCH,
-        TimestampType.CREATE_TIME,
-        RecordBatch.NO_TIMESTAMP,
-        /* isTransactional= */ false,
-        /* isControlRecord= */ false);
-    return new Batch(MemoryRecords.readableRecords(header.flip()), next, List.of());
+    var marker = new EndTransactionMarker(ControlRecordType.COMMIT, /* coordinatorEpoch= */ 0);
+    return new Batch(
+        MemoryRecords.withEndTransactionMarker(
+            next - 1,
+            RecordBatch.NO_TIMESTAMP,
+            RecordBatch.NO_PARTITION_LEADER_EPOCH,
+            /* producerId= */ 0,
+            /* producerEpoch= */ (short) 0,
+            marker),
+        next,
+        List.of());
   }
 
   private @Nullable Batch fill(int maxBytes, int maxAloneBytes) throws IOException {

@@ -171,9 +171,12 @@ public final class FetchApi {
     Map<Cursor, BatchWriter.Batch> sent = new HashMap<>();
     // Answers shrink as memory runs short, so that all consumers go on.
     int room = Math.clamp((budget.limit() - budget.used()) / 16, 0, Math.max(0, maxBytes));
+    RecordColumns columns = null;
     for (Found found : all) {
       Wanted wanted = found.wanted();
-      RecordColumns columns = wanted.cursor().topic.columns(found.page().table());
+      if (columns == null || !columns.table.hasLayoutOf(found.page().table())) {
+        columns = new RecordColumns(found.page().table());
+      }
       int share = Math.clamp(wanted.maxBytes(), 0, room);
       BatchMemory memory = new BatchMemory(budget, claim, found.page());
       try {

@@ -7,19 +7,14 @@ import dev.firth.kafka.metadata.TopicErrors;
 import dev.firth.kafka.net.Api;
 import dev.firth.kafka.net.RequestLimits;
 import dev.firth.node.Node;
-import dev.firth.rows.LoggedRows;
-import dev.firth.rows.format.RowBytes;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.NodeServices;
 import dev.firth.server.auth.Caller;
-import dev.firth.tables.BucketPage;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
-import java.nio.ByteBuffer;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -36,9 +31,6 @@ public final class ListOffsetsApi {
   /** Within the request timeout of 5 s that clients are advised to set. */
   private static final long ANSWER_MS = 4_000;
 
-  private static final long SEARCH_MS = 2_500;
-  private static final int SEARCH_PAGE_BYTES = 1 << 20;
-
   private record Position(long offset, long timestampMs) {
     static final Position NONE = at(-1);
 
@@ -46,8 +38,6 @@ public final class ListOffsetsApi {
       return new Position(offset, RecordBatch.NO_TIMESTAMP);
     }
   }
-
-  private record Search(TableRef table, int bucket, long timeMs, long end, long untilMs) {}
 
   private final Loop loop;
   private final Node node;
@@ -104,48 +94,10 @@ public final class ListOffsetsApi {
     } else if (timeMs == ListOffsetsRequest.LATEST_TIMESTAMP) {
       return reader.latest(table, bucket).thenApply(Position::at);
     }
-    long untilMs = loop.nowMs() + SEARCH_MS;
+    // Records' own timestamps play no part. Those of a robot's backlog are old.
     return Futures.both(
         reader.offsetAt(table, bucket, timeMs),
         reader.latest(table, bucket),
-        (from, end) -> search(new Search(table, bucket, timeMs, end, untilMs), from));
-  }
-
-  /**
-   * The reader knows only roughly when rows were logged. From there on, this passes over the
-   * records whose own timestamps are earlier, for as long as time allows.
-   */
-  private CompletableFuture<Position> search(Search search, long from) {
-    if (from >= search.end()) {
-      return completedFuture(Position.NONE);
-    } else if (loop.nowMs() >= search.untilMs()) {
-      return completedFuture(new Position(from, search.timeMs()));
-    }
-    return reader
-        .read(search.table(), search.bucket(), from, SEARCH_PAGE_BYTES, SEARCH_MS)
-        .thenCompose(
-            page ->
-                loop.serve(() -> firstNotBefore(page, search.timeMs()))
-                    .thenCompose(
-                        first ->
-                            first.isPresent()
-                                ? completedFuture(first.get())
-                                : search(search, page.next())));
-  }
-
-  private static Optional<Position> firstNotBefore(BucketPage page, long timeMs) {
-    RecordColumns columns = new RecordColumns(page.table().layout());
-    for (LoggedRows run : page.rows()) {
-      ByteBuffer rows = RowBytes.littleEndian(run.bytes());
-      int at = rows.position();
-      for (int row = 0; row < run.rowCount(); row++) {
-        long ownMs = columns.timestampMs(rows, at);
-        if (ownMs == RecordBatch.NO_TIMESTAMP || ownMs >= timeMs) {
-          return Optional.of(new Position(run.offset() + row, Math.max(ownMs, timeMs)));
-        }
-        at = RowBytes.skip(columns.row, rows, at);
-      }
-    }
-    return Optional.empty();
+        (from, end) -> completedFuture(from < end ? new Position(from, timeMs) : Position.NONE));
   }
 }

@@ -9,6 +9,7 @@ import dev.firth.rows.WriteRules;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.format.Kind;
 import dev.firth.rows.format.RowBytes;
+import dev.firth.tables.StreamTable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Set;
@@ -17,10 +18,14 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
-/** Where the parts of a Kafka record lie in the rows of one schema. Safe for any thread. */
+/**
+ * Where the parts of a Kafka record lie in the rows of one schema. It is as large as the schema, so
+ * no connection keeps one.
+ */
 final class RecordColumns {
   private static final Header[] NO_HEADERS = {};
 
+  final StreamTable table;
   final Field row;
 
   /** The columns that are no part of a value's JSON. */
@@ -35,7 +40,9 @@ final class RecordColumns {
   private final int headers;
   private final int tombstone;
 
-  RecordColumns(StreamLayout layout) {
+  RecordColumns(StreamTable table) {
+    this.table = table;
+    StreamLayout layout = table.layout();
     row = layout.row(layout.schemaId());
     // In other tables these names mean nothing, and may have any type.
     boolean produced = layout.rules().producersChooseBuckets();

@@ -3,7 +3,6 @@ package dev.firth.kafka.fetch;
 import dev.firth.cluster.follow.BucketReader;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.BucketPage;
-import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -11,14 +10,11 @@ import dev.firth.wire.TableRef;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A table as one connection's Fetches know it. Used on the loop, but for {@link #columns}. */
+/** A table as one connection's Fetches know it. Used on the loop. */
 final class Topic {
-  private record Compiled(TableRef table, int revision, RecordColumns columns) {}
-
   private final BucketReader reader;
   final TableName name;
   private @Nullable CompletableFuture<TableRef> ref;
-  private volatile @Nullable Compiled compiled;
   private int buckets;
   private boolean doubled;
 
@@ -47,18 +43,6 @@ final class Topic {
     boolean was = doubled;
     doubled = false;
     return was;
-  }
-
-  RecordColumns columns(StreamTable table) {
-    Compiled last = compiled;
-    if (last == null
-        || !last.table().equals(table.ref())
-        || last.revision() != table.layout().revision()) {
-      last =
-          new Compiled(table.ref(), table.layout().revision(), new RecordColumns(table.layout()));
-      compiled = last;
-    }
-    return last.columns();
   }
 
   private CompletableFuture<TableRef> lookUp() {

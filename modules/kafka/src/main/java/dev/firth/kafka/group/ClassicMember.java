@@ -14,7 +14,8 @@ import org.apache.kafka.common.protocol.types.SchemaException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One member of a {@link ClassicMembership}, as it is stored.
+ * One member of a {@link ClassicMembership}, as it is stored. Each buffer wraps a whole array,
+ * which answers share.
  *
  * @param assignment as the leader sent it
  */

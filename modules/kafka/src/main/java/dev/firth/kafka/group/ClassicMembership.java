@@ -31,7 +31,6 @@ import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssi
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.JoinGroupRequest;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -199,7 +198,7 @@ final class ClassicMembership implements Membership {
                   .setClientId(member.joined().clientId())
                   .setClientHost(member.joined().host())
                   .setMemberMetadata(stable ? metadata(member) : new byte[0])
-                  .setMemberAssignment(Utils.toArray(stable ? member.assignment() : NOTHING)));
+                  .setMemberAssignment((stable ? member.assignment() : NOTHING).array()));
     }
   }
 
@@ -380,11 +379,11 @@ final class ClassicMembership implements Membership {
     return new SyncGroupResponseData()
         .setProtocolType(protocolType)
         .setProtocolName(protocol)
-        .setAssignment(Utils.toArray(members.require(id, null).assignment()));
+        .setAssignment(members.require(id, null).assignment().array());
   }
 
   private byte[] metadata(ClassicMember member) {
-    return Utils.toArray(member.joined().metadata(protocol).orElseThrow());
+    return member.joined().metadata(protocol).orElseThrow().array();
   }
 
   /** A member cannot send heartbeats while it waits, so its session starts again now. */

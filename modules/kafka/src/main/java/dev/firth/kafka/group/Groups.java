@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.firth.kafka.metadata.Broker;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Storage;
 import java.util.List;
@@ -33,6 +34,9 @@ final class Groups {
   private final Coordinators coordinators;
   private final MemberRequests members;
   private final OffsetRequests offsets;
+
+  /** Bounds the answers that repeat a whole group, and wait for the store. */
+  private final Gate wholeGroups = new Gate(GroupLimits.NODE_BYTES);
 
   Groups(Loop loop, Storage storage, ClusterView cluster) {
     Topics topics = new Topics(cluster);
@@ -119,10 +123,15 @@ final class Groups {
       case LeaveGroupRequestData leave -> members.leave(own, sender, leave);
       case ConsumerGroupHeartbeatRequestData beat -> members.consumerHeartbeat(own, sender, beat);
       case OffsetCommitRequestData commit -> offsets.commit(own, sender, commit);
-      case OffsetFetchRequestData fetch -> offsets.fetch(own, sender, fetch);
+      case OffsetFetchRequestData fetch ->
+          OffsetRequests.topicsOf(fetch, sender) == null
+              ? wholeGroups.run(own.bytes(), () -> offsets.fetch(own, sender, fetch))
+              : offsets.fetch(own, sender, fetch);
       case OffsetDeleteRequestData delete -> offsets.delete(own, sender, delete);
-      case DescribeGroupsRequestData describe -> AdminRequests.describe(own, sender, describe);
-      case ConsumerGroupDescribeRequestData _ -> AdminRequests.describeConsumers(own, sender);
+      case DescribeGroupsRequestData describe ->
+          wholeGroups.run(own.bytes(), () -> AdminRequests.describe(own, sender, describe));
+      case ConsumerGroupDescribeRequestData _ ->
+          wholeGroups.run(own.bytes(), () -> AdminRequests.describeConsumers(own, sender));
       case DeleteGroupsRequestData _ -> AdminRequests.delete(own, sender);
       default ->
           throw new IllegalArgumentException("It is no request of a group: " + request.apiKey());

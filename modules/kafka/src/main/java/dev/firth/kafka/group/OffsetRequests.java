@@ -106,11 +106,7 @@ final class OffsetRequests {
   CompletableFuture<OffsetFetchResponseData> fetch(
       Coordinator coordinator, Sender sender, OffsetFetchRequestData request) {
     Group group = coordinator.group();
-    List<OffsetFetchRequestTopics> asked =
-        ((OffsetFetchRequest) Messages.wrap(request, sender.version()))
-            .groups()
-            .getFirst()
-            .topics();
+    List<OffsetFetchRequestTopics> asked = topicsOf(request, sender);
     Stream<String> names =
         asked == null
             ? group.offsets().tables().stream()
@@ -126,6 +122,14 @@ final class OffsetRequests {
           }
           return new OffsetFetchResponse.Builder(answer).build(sender.version()).data();
         });
+  }
+
+  static @Nullable List<OffsetFetchRequestTopics> topicsOf(
+      OffsetFetchRequestData request, Sender sender) {
+    return ((OffsetFetchRequest) Messages.wrap(request, sender.version()))
+        .groups()
+        .getFirst()
+        .topics();
   }
 
   private static OffsetFetchResponseTopics fetch(

@@ -13,6 +13,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.server.NodeServices;
 import dev.firth.server.auth.Caller;
+import dev.firth.server.net.BodyBudget;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -40,6 +41,9 @@ import org.apache.kafka.common.protocol.Errors;
  * its leader is the bucket's owner. Asking gives no idle bucket an owner and creates no table.
  */
 public final class MetadataApi {
+
+  /** About what a partition takes in an answer that has yet to be encoded. */
+  private static final long PARTITION_BYTES = 150;
 
   /** A topic as it was asked for, and its table's name. That fails if the caller may not see it. */
   private record Asked(MetadataRequestTopic topic, CompletableFuture<TableName> name) {}
@@ -118,7 +122,8 @@ public final class MetadataApi {
                         .map(topic -> new Asked(topic, nameOf(topic, call.caller())))
                         .toList(),
                     untilMs,
-                    leaders))
+                    leaders,
+                    call.answerMemory()))
         .thenApply(
             topics -> {
               MetadataResponseData answer = withBrokers(leaders);
@@ -190,7 +195,7 @@ public final class MetadataApi {
   }
 
   private CompletableFuture<List<MetadataResponseTopic>> describe(
-      List<Asked> all, long untilMs, Set<Broker> leaders) {
+      List<Asked> all, long untilMs, Set<Broker> leaders, BodyBudget.Claim memory) {
     return Futures.map(all, asked -> asked.name().handle((name, _) -> Optional.ofNullable(name)))
         .thenApply(names -> lookups.start(names.stream().flatMap(Optional::stream), untilMs))
         .thenCompose(
@@ -201,7 +206,7 @@ public final class MetadataApi {
                         asked
                             .name()
                             .thenCompose(name -> requireNonNull(owners.get(name)))
-                            .thenApply(found -> topic(asked.topic(), found, leaders))
+                            .thenApply(found -> topic(asked.topic(), found, leaders, memory))
                             .exceptionally(failure -> refusal(asked.topic(), failure))));
   }
 
@@ -223,11 +228,15 @@ public final class MetadataApi {
   }
 
   private MetadataResponseTopic topic(
-      MetadataRequestTopic asked, TableOwners owners, Set<Broker> leaders) {
+      MetadataRequestTopic asked,
+      TableOwners owners,
+      Set<Broker> leaders,
+      BodyBudget.Claim memory) {
     Uuid id = ids.learn(owners.table());
     if (isById(asked) && !id.equals(asked.topicId())) {
       throw unknownId();
     }
+    memory.grow(PARTITION_BYTES * owners.urls().size());
     String name = owners.table().name().toString();
     var topic = new MetadataResponseTopic().setName(name).setTopicId(id);
     for (Optional<String> owner : owners.urls()) {

@@ -12,8 +12,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -35,17 +35,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** What an unanswered request takes beyond its bytes. */
   private static final int REQUEST_OVERHEAD_BYTES = 1_024;
 
-  /**
-   * A listing of all topics or groups takes a few bytes to ask, and may take megabytes to answer.
-   */
-  static final int MAX_UNANSWERED_LISTINGS = 2;
+  /** The requests whose answers are in proportion to their own size. */
+  private static final Set<ApiKeys> BRIEF =
+      Set.of(ApiKeys.PRODUCE, ApiKeys.OFFSET_COMMIT, ApiKeys.LIST_OFFSETS);
+
+  /** Any other request is a query, which may take a few bytes to ask and megabytes to answer. */
+  static final int MAX_UNANSWERED_QUERIES = 16;
+
+  /** An answer of this size is sent even if memory is short, so that heartbeats go on. */
+  private static final int SMALL_ANSWER_BYTES = 4 << 10;
 
   private record Exchange(
       RequestHeader header,
       int bytes,
       Call call,
       boolean wantsAnswer,
-      boolean isListing,
+      boolean isQuery,
       CompletableFuture<? extends ApiMessage> answer) {
     void release() {
       call.memory().release();
@@ -62,7 +67,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Traffic traffic;
   private final Queue<Exchange> unanswered = new ArrayDeque<>();
   private long unansweredBytes;
-  private int unansweredListings;
+  private int unansweredQueries;
   private boolean advancing;
 
   Connection(Channel channel, Apis apis, BodyBudget budget, BodyBudget answers, Traffic traffic) {
@@ -136,7 +141,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     boolean hasRoom =
         unanswered.size() < MAX_UNANSWERED
             && unansweredBytes < MAX_UNANSWERED_BYTES
-            && unansweredListings < MAX_UNANSWERED_LISTINGS
+            && unansweredQueries < MAX_UNANSWERED_QUERIES
             && budget.hasRoomToWait();
     return channel.isWritable() && !session.isPaused() && (hasRoom || unanswered.isEmpty());
   }
@@ -153,7 +158,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     unanswered.add(exchange);
     unansweredBytes += exchange.bytes();
-    unansweredListings += exchange.isListing() ? 1 : 0;
+    unansweredQueries += exchange.isQuery() ? 1 : 0;
     var _ = exchange.answer().whenCompleteAsync((_, _) -> advance(), channel.eventLoop());
   }
 
@@ -173,23 +178,38 @@ final class Connection extends ChannelInboundHandlerAdapter {
     traffic.requested(header.apiKey());
     boolean wantsAnswer =
         !(request.body() instanceof ProduceRequestData produce && produce.acks() == 0);
-    boolean isListing =
-        header.apiKey() == ApiKeys.LIST_GROUPS
-            || (request.body() instanceof MetadataRequestData asked
-                && (asked.topics() == null || asked.topics().isEmpty()));
-    return new Exchange(
-        header, bytes, call, wantsAnswer, isListing, request.api().handle(request.body(), call));
+    boolean isQuery = !BRIEF.contains(header.apiKey());
+    CompletableFuture<? extends ApiMessage> answer = request.api().handle(request.body(), call);
+    // A Fetch claims its records as it encodes them.
+    if (isQuery && header.apiKey() != ApiKeys.FETCH) {
+      answer = answer.thenApply(built -> claim(built, call));
+    }
+    return new Exchange(header, bytes, call, wantsAnswer, isQuery, answer);
+  }
+
+  /** Claims the room for encoding an answer. A refusal closes the connection. */
+  private static ApiMessage claim(ApiMessage answer, Call call) {
+    int bytes = answer.size(new ObjectSerializationCache(), call.version());
+    if (bytes > SMALL_ANSWER_BYTES) {
+      call.answerMemory().grow(bytes);
+    }
+    return answer;
   }
 
   private void sendAnswers() {
-    while (unanswered.peek() instanceof Exchange exchange && exchange.answer().isDone()) {
+    while (channel.isWritable()
+        && unanswered.peek() instanceof Exchange exchange
+        && exchange.answer().isDone()) {
       unanswered.remove();
       unansweredBytes -= exchange.bytes();
-      unansweredListings -= exchange.isListing() ? 1 : 0;
+      unansweredQueries -= exchange.isQuery() ? 1 : 0;
       exchange.release();
       ApiMessage answer = exchange.answer().join();
       if (exchange.wantsAnswer()) {
         send(exchange.header().apiKey(), encode(exchange.header(), answer));
+      }
+      if (!channel.isWritable()) {
+        channel.flush();
       }
     }
     channel.flush();

@@ -36,7 +36,7 @@ class BatchWriterTest {
   private final BodyBudget budget = new BodyBudget(1 << 20, () -> 0);
 
   @Test
-  void recordsKeepTheirOffsetsAcrossGapsAndABatchWithoutAnyPassesOne() throws IOException {
+  void recordsKeepTheirOffsetsAcrossGapsAndAControlBatchPassesOne() throws IOException {
     var batch = write(20, row(3, 1), row(7, 1));
     assertThat(batch.records().records())
         .extracting(record -> record.offset())
@@ -45,7 +45,7 @@ class BatchWriterTest {
 
     RecordBatch gap = write(20).records().firstBatch();
     gap.ensureValid();
-    assertThat(gap).isEmpty();
+    assertThat(gap.isControlBatch()).isTrue();
     assertThat(gap.nextOffset()).isEqualTo(20);
   }
 
@@ -66,7 +66,7 @@ class BatchWriterTest {
     BucketPage page = new BucketPage(TABLE, List.of(rows), next, next);
     return BatchWriter.write(
         page,
-        new RecordColumns(LAYOUT),
+        new RecordColumns(TABLE),
         1_000,
         Integer.MAX_VALUE,
         new BatchMemory(budget, budget.open(), page));

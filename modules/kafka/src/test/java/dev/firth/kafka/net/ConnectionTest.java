@@ -1,5 +1,6 @@
 package dev.firth.kafka.net;
 
+import static dev.firth.kafka.Probes.liveHeapBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +11,6 @@ import dev.firth.server.net.BodyBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -106,13 +106,47 @@ class ConnectionTest {
   }
 
   @Test
-  void fewListingsAreUnderWayAtOnce() {
-    channel.writeInbound(metadata(0), metadata(0), metadata(0), metadata(0));
-    assertThat(calls).hasSize(Connection.MAX_UNANSWERED_LISTINGS);
+  void fewQueriesAreUnderWayAtOnce() {
+    for (int i = 0; i < 100; i++) {
+      channel.writeInbound(metadata(i % 2));
+    }
+    assertThat(calls).hasSize(Connection.MAX_UNANSWERED_QUERIES);
 
     answers.getFirst().complete(new MetadataResponseData());
     channel.runPendingTasks();
-    assertThat(calls).hasSize(Connection.MAX_UNANSWERED_LISTINGS + 1);
+    assertThat(calls).hasSize(Connection.MAX_UNANSWERED_QUERIES + 1);
+  }
+
+  @Test
+  void answersAreEncodedOnlyWhileTheClientReads() {
+    channel.writeInbound(produce(1, 1), produce(2, 1));
+    channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
+    answer(0);
+    answer(1);
+    assertThat(answered()).isEmpty();
+
+    channel.unsafe().outboundBuffer().setUserDefinedWritability(1, true);
+    channel.runPendingTasks();
+    assertThat(answered()).containsExactly(1, 2);
+  }
+
+  @Test
+  void answersThatFindNoRoomCloseTheConnection() {
+    var large = new MetadataResponseData();
+    for (int i = 0; i < 100; i++) {
+      large
+          .topics()
+          .add(new MetadataResponseData.MetadataResponseTopic().setName(i + "x".repeat(10_000)));
+    }
+    for (int i = 0; i < 10; i++) {
+      channel.writeInbound(metadata(1));
+    }
+    answers.forEach(answer -> answer.complete(large));
+    assertThat(budget.used()).isBetween(budget.limit() / 2, budget.limit());
+
+    channel.runPendingTasks();
+    assertThat(answered()).hasSizeBetween(4, 8);
+    assertThat(channel.isOpen()).isFalse();
   }
 
   @Test
@@ -160,11 +194,6 @@ class ConnectionTest {
 
     assertThat(liveHeapBytes() - before).isLessThan(16_000_000);
     channels.forEach(EmbeddedChannel::finishAndReleaseAll);
-  }
-
-  private static long liveHeapBytes() {
-    System.gc();
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
   @Test

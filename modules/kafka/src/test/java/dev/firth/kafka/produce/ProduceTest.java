@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.kafka.KafkaCluster;
+import dev.firth.kafka.Probes;
 import dev.firth.runtime.Crc;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -31,13 +30,10 @@ import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
-import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -337,14 +333,7 @@ class ProduceTest {
     request
         .topicData()
         .add(new TopicProduceData().setName(topic).setPartitionData(List.of(partition)));
-    RequestHeader header = new RequestHeader(ApiKeys.PRODUCE, VERSION, "test", 1);
-    ByteBuffer bytes = new ProduceRequest(request, VERSION).serializeWithHeader(header);
-    DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-    out.writeInt(bytes.remaining());
-    out.write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
-    DataInputStream in = new DataInputStream(socket.getInputStream());
-    ByteBuffer reply = ByteBuffer.wrap(in.readNBytes(in.readInt()));
-    var response = (ProduceResponseData) AbstractResponse.parseResponse(reply, header).data();
+    var response = (ProduceResponseData) Probes.ask(socket, new ProduceRequest(request, VERSION));
     return response.responses().iterator().next().partitionResponses().getFirst();
   }
 }

@@ -1,0 +1,35 @@
+package dev.firth.kafka;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+
+/** Looks at a node in ways that no stock client does. */
+public final class Probes {
+  private Probes() {}
+
+  /** Sends one request, and waits for its answer. */
+  public static ApiMessage ask(Socket socket, AbstractRequest request) throws IOException {
+    RequestHeader header = new RequestHeader(request.apiKey(), request.version(), "test", 1);
+    ByteBuffer bytes = request.serializeWithHeader(header);
+    int length = bytes.remaining();
+    socket
+        .getOutputStream()
+        .write(ByteBuffer.allocate(Integer.BYTES + length).putInt(length).put(bytes).array());
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    ByteBuffer reply = ByteBuffer.wrap(in.readNBytes(in.readInt()));
+    return AbstractResponse.parseResponse(reply, header).data();
+  }
+
+  /** What is reachable in this process. */
+  public static long liveHeapBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+}
