@@ -48,8 +48,8 @@ final class TokenCommand implements Callable<Integer> {
       names = "--groups",
       split = ",",
       paramLabel = "PATTERN",
-      description = "Allow only these Kafka consumer groups: IDs, or prefix*.")
-  List<String> groups = Caller.ALL_GROUPS;
+      description = "Allow only these Kafka consumer groups, whoever owns them: IDs, or prefix*.")
+  @Nullable List<String> groups;
 
   @Option(names = "--key", description = "Allow only this bucket key's rows and write IDs.")
   @Nullable String key;

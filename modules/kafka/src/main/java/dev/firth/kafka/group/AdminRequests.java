@@ -66,10 +66,12 @@ final class AdminRequests {
     Supplier<DeleteGroupsResponseData> delete =
         () -> {
           group.requireExists(sender);
+          group.requireOwnedBy(sender);
           if (!group.members().isEmpty()) {
             throw Errors.NON_EMPTY_GROUP.exception();
           }
           group.offsets().clear();
+          group.commits().deleted(sender.link(), coordinator.nowMs());
           var answer = new DeleteGroupsResponseData();
           answer.results().add(new DeletableGroupResult().setGroupId(group.id()));
           return answer;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.kafka.group.ClassicMember.Joined;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,7 +105,9 @@ final class ClassicMembership implements Membership {
         : new Saved(generation, phase, protocolType, protocol, leader, members.all());
   }
 
-  CompletableFuture<JoinGroupResponseData> join(Sender sender, JoinGroupRequestData request) {
+  /** {@code topics} are the group's tables, if this may be a static member that has restarted. */
+  CompletableFuture<JoinGroupResponseData> join(
+      Sender sender, JoinGroupRequestData request, Collection<Topic> topics) {
     short version = sender.version();
     Joined joined = Joined.from(sender, request);
     String id = request.memberId();
@@ -136,7 +139,7 @@ final class ClassicMembership implements Membership {
     protocolType = request.protocolType();
     members.put(new ClassicMember(id, joined, before == null ? NOTHING : before.assignment()));
     if (before != null && !before.id().equals(id)) {
-      return replace(before, id, joined, version);
+      return replace(before, id, joined, version, topics);
     }
     boolean repeat =
         before != null
@@ -269,14 +272,21 @@ final class ClassicMembership implements Membership {
     return removed || generation != before;
   }
 
-  /** A static member has restarted. If it wants the same tables, it gets the same partitions. */
+  /**
+   * A static member has restarted. If it wants the same tables, it gets the same partitions. A
+   * leader notices only the partitions that are added after its start, so one that has missed some
+   * must assign anew.
+   */
   private CompletableFuture<JoinGroupResponseData> replace(
-      ClassicMember before, String id, Joined joined, short version) {
+      ClassicMember before, String id, Joined joined, short version, Collection<Topic> topics) {
     drop(before.id(), Errors.FENCED_INSTANCE_ID);
     boolean leads = leader.equals(before.id());
     leader = leads ? id : leader;
     if (phase != Phase.STABLE
         || !before.joined().tables().equals(joined.tables())
+        || (leads
+            && topics.stream()
+                .anyMatch(topic -> assignedPartitions(topic.name()) != topic.partitions()))
         || !members.electProtocol().equals(protocol)) {
       return awaitRebalance(id);
     }

@@ -32,9 +32,6 @@ final class Coordinator {
   /** How long an empty group stays in memory, so that Flink's commits need no takeover each. */
   private static final long IDLE_MS = 300_000;
 
-  /** How far the time of day may be ahead of that of the node which last wrote the record. */
-  private static final long CLOCK_ERROR_MS = 60_000;
-
   private final Loop loop;
   private final ClusterView cluster;
   private final String incarnation;
@@ -68,7 +65,6 @@ final class Coordinator {
     this.cluster = cluster;
     this.nodeBytes = nodeBytes;
     incarnation = cluster.self();
-    long leastAgeMs = Math.max(0, cluster.wallMs() - loaded.record().writtenMs() - CLOCK_ERROR_MS);
     group =
         new Group(
             id,
@@ -76,7 +72,7 @@ final class Coordinator {
             () -> clockMs,
             loop::nonce,
             this::takeRoom,
-            new CommitOrder(loop.nowMs() - leastAgeMs));
+            new CommitOrder(loaded.record(), loop.nowMs(), cluster::wallMs));
     stored = new StoredGroup(loop, storage, loaded, incarnation, cluster::wallMs, group::save);
     whenOver(
         () ->
@@ -123,12 +119,12 @@ final class Coordinator {
   /** Applies a request once its tables have been looked up. */
   <T> CompletableFuture<T> apply(
       CompletableFuture<Map<String, Topic>> lookUp, Function<Map<String, Topic>, T> action) {
-    return enqueue(lookUp, topics -> completedFuture(action.apply(topics)));
+    return applyAndWait(lookUp, topics -> completedFuture(action.apply(topics)));
   }
 
   /** Applies a request whose answer may have to wait for other members. */
   <T> CompletableFuture<T> applyAndWait(Supplier<CompletableFuture<T>> action) {
-    return enqueue(completedFuture(Map.of()), _ -> action.get());
+    return applyAndWait(completedFuture(Map.of()), _ -> action.get());
   }
 
   /**
@@ -141,7 +137,8 @@ final class Coordinator {
         : request.get();
   }
 
-  private <T> CompletableFuture<T> enqueue(
+  /** Applies a request once its tables have been looked up. Its answer may have to wait. */
+  <T> CompletableFuture<T> applyAndWait(
       CompletableFuture<Map<String, Topic>> lookUp,
       Function<Map<String, Topic>, CompletableFuture<T>> action) {
     if (stored.lost().isDone()) {

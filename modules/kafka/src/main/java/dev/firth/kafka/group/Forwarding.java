@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a request to its group's coordinator. That is for nodes behind one address, where a client
@@ -48,7 +49,8 @@ final class Forwarding {
       Time opened,
       Set<Access.Scope> scopes,
       List<String> tables,
-      List<String> groups) {}
+      @Nullable List<String> groups,
+      Sender.User user) {}
 
   private final Loop loop;
   private final Peers peers;
@@ -99,7 +101,8 @@ final class Forwarding {
             opened,
             caller.scopes(),
             caller.tables(),
-            caller.groups());
+            caller.groups(),
+            sender.user());
     boolean awaitsMembers = key == ApiKeys.JOIN_GROUP || key == ApiKeys.SYNC_GROUP;
     CompletableFuture<ApiMessage> answer =
         peers
@@ -138,7 +141,12 @@ final class Forwarding {
     return groups
         .answer(
             new Sender(
-                version, call.clientId(), call.host(), caller, call.link().openedAt(opened.ms())),
+                version,
+                call.clientId(),
+                call.host(),
+                caller,
+                call.user(),
+                call.link().openedAt(opened.ms())),
             new Messages.Part(call.group(), request))
         .handle(
             (answer, failure) ->

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** A group's members and offsets, in memory. It does no I/O and sets no timer. */
 final class Group {
@@ -19,6 +20,7 @@ final class Group {
   private final ConsumerMembership consumer;
   private final Offsets offsets;
   private final CommitOrder commits;
+  private @Nullable String owner;
 
   Group(
       String id,
@@ -29,6 +31,7 @@ final class Group {
       CommitOrder commits) {
     this.commits = commits;
     this.id = id;
+    owner = saved.owner();
     classic =
         new ClassicMembership(
             requireNonNullElse(saved.classic(), ClassicMembership.Saved.NEW),
@@ -46,7 +49,13 @@ final class Group {
 
   /** A group that is only looked at. */
   static Group viewOf(String id, GroupRecord.State saved) {
-    return new Group(id, saved, () -> 0, () -> "", (_, _) -> {}, new CommitOrder(0));
+    return new Group(
+        id,
+        saved,
+        () -> 0,
+        () -> "",
+        (_, _) -> {},
+        new CommitOrder(GroupRecord.ABSENT, 0, () -> 0));
   }
 
   String id() {
@@ -54,7 +63,8 @@ final class Group {
   }
 
   GroupRecord.State save() {
-    return new GroupRecord.State(classic.save(), consumer.save(), offsets.save());
+    return new GroupRecord.State(
+        classic.save(), consumer.save(), offsets.save(), commits.save(), owner);
   }
 
   Offsets offsets() {
@@ -111,6 +121,20 @@ final class Group {
   void requireAccess(Sender sender, String memberId) {
     List<String> own = members().tablesOf(memberId).orElse(List.of());
     sender.requireMayUse(id, own.isEmpty() ? tables() : own);
+    requireOwnedBy(sender);
+  }
+
+  /** For requests that change the group. */
+  void requireOwnedBy(Sender sender) {
+    if (sender.user().ownGroupsOnly() && owner != null && !owner.equals(sender.user().subject())) {
+      throw Errors.GROUP_AUTHORIZATION_FAILED.exception(
+          "The group belongs to another subject. To share it, name it in the token's --groups");
+    }
+  }
+
+  /** The first to join a group or commit in it owns it, for as long as it exists. */
+  void noteUsedBy(Sender sender) {
+    owner = owner == null ? sender.user().subject() : owner;
   }
 
   /** For requests of administrators. */
@@ -155,6 +179,9 @@ final class Group {
     // Until they are reconciled, members may hold partitions of a table that has been dropped.
     if (members().state() != GroupState.RECONCILING) {
       offsets.forgetUnread(members()::tables);
+    }
+    if (!exists()) {
+      owner = null;
     }
     commits.forget(
         client ->

@@ -135,6 +135,7 @@ public final class GroupApis {
         requireNonNullElse(call.clientId(), ""),
         call.session().clientHost(),
         call.caller(),
+        Sender.User.of(call.caller()),
         new Sender.Link(
             process + "/" + call.session().number(),
             ++requests,

@@ -25,18 +25,22 @@ record GroupRecord(
 
   /** What a group that was never used stands for. */
   static final GroupRecord ABSENT =
-      new GroupRecord(FORMAT, 0, "", "", 0, new State(null, null, Map.of()));
+      new GroupRecord(FORMAT, 0, "", "", 0, new State(null, null, Map.of(), null, null));
 
   /**
    * The members, under at most one of Kafka's two protocols, and the offsets.
    *
    * @param tables by name
+   * @param rewoundMs the cluster's time of day when an offset was last lowered or deleted
+   * @param owner see {@link Sender.User#subject}
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record State(
       ClassicMembership.@Nullable Saved classic,
       ConsumerMembership.@Nullable Saved consumer,
-      Map<String, Offsets.Table> tables) {}
+      Map<String, Offsets.Table> tables,
+      @Nullable Long rewoundMs,
+      @Nullable String owner) {}
 
   GroupRecord {
     if (format != FORMAT) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -33,12 +34,23 @@ final class MemberRequests {
   CompletableFuture<JoinGroupResponseData> join(
       Coordinator coordinator, Sender sender, JoinGroupRequestData request) {
     Group group = coordinator.group();
-    Supplier<CompletableFuture<JoinGroupResponseData>> join =
-        () -> {
-          group.requireAccess(sender, request.memberId());
-          return group.classic(Errors.INCONSISTENT_GROUP_PROTOCOL).join(sender, request);
-        };
-    return coordinator.unlessTakingOver(() -> coordinator.applyAndWait(join));
+    return coordinator.unlessTakingOver(
+        () ->
+            coordinator.applyAndWait(
+                topics.lookUp(
+                    sender,
+                    request.groupInstanceId() != null && request.memberId().isEmpty()
+                        ? group.members().tables().stream().limit(GroupLimits.TABLES)
+                        : Stream.empty()),
+                found -> {
+                  group.requireAccess(sender, request.memberId());
+                  var answer =
+                      group
+                          .classic(Errors.INCONSISTENT_GROUP_PROTOCOL)
+                          .join(sender, request, found.values());
+                  group.noteUsedBy(sender);
+                  return answer;
+                }));
   }
 
   CompletableFuture<SyncGroupResponseData> sync(
@@ -116,7 +128,11 @@ final class MemberRequests {
       @Nullable Map<String, Topic> found) {
     group.requireAccess(sender, request.memberId());
     group.requireNoClassicMembers();
-    return group.consumer().heartbeat(sender, request, found);
+    var answer = group.consumer().heartbeat(sender, request, found);
+    if (request.memberEpoch() == 0) {
+      group.noteUsedBy(sender);
+    }
+    return answer;
   }
 
   private static ClassicMembership classic(

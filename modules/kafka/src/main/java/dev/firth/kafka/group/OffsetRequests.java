@@ -61,6 +61,7 @@ final class OffsetRequests {
     Group group = coordinator.group();
     group.requireMayCommit(sender, request);
     group.commits().admit(sender.link(), lowered(group, request, found), coordinator.nowMs());
+    group.noteUsedBy(sender);
     OffsetCommitResponseData answer = new OffsetCommitResponseData();
     for (OffsetCommitRequestTopic asked : request.topics()) {
       var results = new OffsetCommitResponseTopic().setName(asked.name());
@@ -187,13 +188,15 @@ final class OffsetRequests {
   CompletableFuture<OffsetDeleteResponseData> delete(
       Coordinator coordinator, Sender sender, OffsetDeleteRequestData request) {
     return coordinator.unlessTakingOver(
-        () -> coordinator.apply(() -> delete(coordinator.group(), sender, request)));
+        () -> coordinator.apply(() -> deleteNow(coordinator, sender, request)));
   }
 
   /** It looks up no table, so that the offsets in a dropped one can be deleted too. */
-  private static OffsetDeleteResponseData delete(
-      Group group, Sender sender, OffsetDeleteRequestData request) {
+  private static OffsetDeleteResponseData deleteNow(
+      Coordinator coordinator, Sender sender, OffsetDeleteRequestData request) {
+    Group group = coordinator.group();
     group.requireExists(sender);
+    group.requireOwnedBy(sender);
     Set<String> subscribed = group.members().tables();
     OffsetDeleteResponseData answer = new OffsetDeleteResponseData();
     for (OffsetDeleteRequestTopic asked : request.topics()) {
@@ -204,6 +207,7 @@ final class OffsetRequests {
       for (OffsetDeleteRequestPartition partition : asked.partitions()) {
         if (error == Errors.NONE) {
           group.offsets().delete(asked.name(), partition.partitionIndex());
+          group.commits().deleted(sender.link(), coordinator.nowMs());
         }
         results
             .partitions()

@@ -1,13 +1,36 @@
 package dev.firth.kafka.group;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.firth.runtime.api.Access;
+import dev.firth.server.auth.Caller;
+import dev.firth.server.auth.Credential;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.Collection;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Who sent a request, in which version, and over which connection. */
-record Sender(short version, String clientId, String host, Access access, Link link) {
+record Sender(short version, String clientId, String host, Access access, User user, Link link) {
+  /**
+   * Whose groups a token may change.
+   *
+   * @param subject empty if the token has none. Null for an admin, and on nodes without tokens,
+   *     where nobody comes to own a group.
+   * @param ownGroupsOnly whether the token names no groups
+   */
+  record User(@Nullable String subject, boolean ownGroupsOnly) {
+    static final User ADMIN = new User(null, false);
+
+    static User of(Caller caller) {
+      return caller.credential() instanceof Credential token
+              && !caller.scopes().contains(Access.Scope.ADMIN)
+          ? new User(requireNonNullElse(token.subject(), ""), caller.groups() == null)
+          : ADMIN;
+    }
+  }
+
   /**
    * A request's place on its connection.
    *

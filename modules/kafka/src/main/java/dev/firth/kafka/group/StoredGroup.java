@@ -32,9 +32,6 @@ final class StoredGroup {
   /** Requests that come sooner after a trip to the store has begun share the next one. */
   private static final long GATHER_MS = 100;
 
-  /** How far the record's mark may lag. Raising it for each commit would double the puts. */
-  private static final long MARK_MS = 5_000;
-
   /** A record as it was read. The blob is null if there is none. */
   record Loaded(GroupRecord record, @Nullable Blob blob, Marks.Mark mark) {}
 
@@ -49,7 +46,6 @@ final class StoredGroup {
   private GroupRecord record;
   private @Nullable Blob blob;
   private Marks.Mark mark;
-  private boolean markDue;
   private boolean claimed;
   private @Nullable CompletableFuture<Void> next;
   private boolean busy;
@@ -222,23 +218,7 @@ final class StoredGroup {
     record = changed;
     blob = written;
     claimed = true;
-    if (mark.counter() == 0) {
-      // Without any mark, a lost record would pass for a new group, which may skip rows.
-      return raiseMark();
-    }
-    if (!markDue) {
-      markDue = true;
-      loop.schedule(
-          MARK_MS,
-          () -> {
-            markDue = false;
-            Futures.logFailure(raiseMark(), "Raising the mark of " + key);
-          });
-    }
-    return Futures.done();
-  }
-
-  private CompletableFuture<Void> raiseMark() {
+    // Nothing is answered before this, or the loss of the record's last put would go unnoticed.
     return storage.marks().raised(mark, record.counter()).thenAccept(raised -> mark = raised);
   }
 }

@@ -90,6 +90,18 @@ class ClassicProtocolTest extends GroupStories {
   }
 
   @Test
+  void aStaticLeaderThatHasMissedADoublingAssignsAnew() {
+    JoinGroupResponseData before = cluster.ask(node, join("").setGroupInstanceId("a"));
+    assigned(before);
+    cluster.doubleAt(70);
+
+    JoinGroupResponseData after = cluster.ask(node, join("").setGroupInstanceId("a"));
+
+    assertThat(after.generationId()).isEqualTo(before.generationId() + 1);
+    assertThat(after.skipAssignment()).isFalse();
+  }
+
+  @Test
   void membersOutliveTheirCoordinatorWithoutARebalance() {
     JoinGroupResponseData member = joinAlone();
     failOver();

@@ -29,6 +29,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CommittedOffsetsTest extends GroupStories {
@@ -53,7 +54,7 @@ class CommittedOffsetsTest extends GroupStories {
         Futures.map(
             LongStream.rangeClosed(1, 500).boxed().toList(),
             offset -> cluster.send(node, commit(0, offset))));
-    assertThat(node.store.puts - puts).isBetween(1, 2);
+    assertThat(node.store.puts - puts).as("one or two swaps, each with its mark").isIn(2, 4);
     assertThat(cluster.offsets(node, 0)).containsExactly(500L);
   }
 
@@ -144,6 +145,57 @@ class CommittedOffsetsTest extends GroupStories {
     assertThat(over(connect(), commit(0, 2))).isEqualTo(Errors.NONE);
     assertThat(over(connect(), commit(0, 3))).isEqualTo(Errors.NONE);
     assertThat(over(abandoned, commit(0, 9))).isEqualTo(Errors.NOT_COORDINATOR);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,true", "true,false", "true,true"})
+  void aLateCommitUndoesNoRewindOrDeletionUnderAnyCoordinator(boolean deletes, boolean failsOver) {
+    accept(commit(0, 8));
+    Sender.Link abandoned = connect();
+    loop.advance(1_000);
+    accept(deletes ? new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP)) : commit(0, 2));
+    if (failsOver) {
+      failOver();
+    }
+    loop.advance(120_000);
+    List<Long> rewound = cluster.offsets(node, 0);
+
+    assertThat(over(abandoned, commit(0, 9))).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(cluster.offsets(node, 0)).isEqualTo(rewound);
+    assertThat(over(connect(), commit(0, 9))).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void theLossOfACoordinatorsLastCommitIsNoticed() {
+    accept(commit(0, 1));
+    byte[] older = cluster.store.get(KEY).join().orElseThrow().bytes();
+    accept(commit(0, 2));
+    failOver();
+    cluster.store.put(KEY, Unpooled.wrappedBuffer(older)).join();
+
+    expect(Errors.COORDINATOR_NOT_AVAILABLE, fetch(List.of(0)));
+    assertThat(node.storage.damage().findings()).map(finding -> finding.key()).containsExactly(KEY);
+  }
+
+  @Test
+  void aGroupIsChangedOnlyByItsOwnerAndByTokensThatNameIt() {
+    var billing = new Sender.User("billing", true);
+    var dashboard = new Sender.User("dashboard", true);
+    var delete = new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP));
+    accept(commit(0, 1));
+    assertThat(as(billing, commit(0, 2))).isEqualTo(Errors.NONE);
+    failOver();
+    assertThat(as(dashboard, fetch(List.of(0)))).isEqualTo(Errors.NONE);
+
+    for (Sender.User other : List.of(dashboard, new Sender.User("", true))) {
+      assertThat(
+              List.of(
+                  commit(0, 3), join(""), delete, new OffsetDeleteRequestData().setGroupId(GROUP)))
+          .map(request -> as(other, request))
+          .containsOnly(Errors.GROUP_AUTHORIZATION_FAILED);
+    }
+    assertThat(as(new Sender.User("operator", false), delete)).isEqualTo(Errors.NONE);
+    assertThat(as(dashboard, commit(0, 3))).isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -310,6 +362,10 @@ class CommittedOffsetsTest extends GroupStories {
                     new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP)))))
         .containsOnly(Errors.GROUP_AUTHORIZATION_FAILED);
     assertThat(cluster.offsets(node, 0)).containsExactly(2L);
+  }
+
+  private Errors as(Sender.User user, ApiMessage request) {
+    return cluster.error(node, sender(request, user), request);
   }
 
   private Errors as(Access.Scope scope, String tables, String groups, ApiMessage request) {

@@ -177,6 +177,23 @@ class JavaConsumersTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"eager", "consumer"})
+  void aDefaultTokenCannotJoinAnotherSubjectsGroup(String kind) {
+    try (var billing = member(configOf("billing"), "owned-" + kind, kind);
+        var dashboard = member(configOf("dashboard"), "owned-" + kind, kind)) {
+      readAllAndCommit(billing);
+      assertThatThrownBy(() -> readAllAndCommit(dashboard))
+          .isInstanceOf(GroupAuthorizationException.class);
+    }
+  }
+
+  private static Map<String, Object> configOf(String subject) {
+    long expiryMs = System.currentTimeMillis() + 3_600_000;
+    Caller grant = new Caller(Set.of(Access.Scope.READ), List.of("*"), null, false, expiryMs);
+    return cluster.configWith(TOKENS.mint(grant, subject, null));
+  }
+
   @Test
   void nodesBehindOneAddressPassRequestsToTheCoordinator() throws Exception {
     try (KafkaCluster hidden = KafkaCluster.behindOneAddress(2)) {

@@ -59,7 +59,12 @@ final class Requests {
   }
 
   static Sender sender(ApiMessage request, Access access, Sender.Link link) {
-    return new Sender(version(request), "client", "host", access, link);
+    return new Sender(version(request), "client", "host", access, Sender.User.ADMIN, link);
+  }
+
+  static Sender sender(ApiMessage request, Sender.User user) {
+    return new Sender(
+        version(request), "client", "host", Access.OPEN, user, link(0, Long.MAX_VALUE));
   }
 
   private static short version(ApiMessage message) {

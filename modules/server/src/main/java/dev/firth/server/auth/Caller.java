@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scopes {@code ADMIN} includes the others
  * @param tables patterns: {@code *}, {@code namespace.*} or {@code namespace.table}
- * @param groups patterns of consumer groups: an ID, or its beginning and then {@code *}
+ * @param groups patterns of consumer groups: an ID, or its beginning and then {@code *}. Null
+ *     stands for all, but lets the caller change only its subject's own.
  * @param key if present, the only bucket key whose rows and write IDs the caller may use
  * @param isNode whether this is another node, whose shares are already checked
  * @param credential null if there is no token
@@ -28,14 +30,13 @@ import org.jspecify.annotations.Nullable;
 public record Caller(
     Set<Scope> scopes,
     List<String> tables,
-    List<String> groups,
+    @Nullable List<String> groups,
     @Nullable String key,
     boolean isNode,
     long expiresAtMs,
     @Nullable Credential credential)
     implements Access {
   public static final String ALL_TABLES = "*";
-  public static final List<String> ALL_GROUPS = List.of("*");
   public static final long NEVER = Long.MAX_VALUE;
 
   /** Everyone, where nodes run without tokens. */
@@ -51,18 +52,12 @@ public record Caller(
       @Nullable String key,
       boolean isNode,
       long expiresAtMs) {
-    this(scopes, tables, ALL_GROUPS, key, isNode, expiresAtMs, null);
+    this(scopes, tables, null, key, isNode, expiresAtMs, null);
   }
 
   static Caller node(long expiresAtMs, @Nullable Credential credential) {
     return new Caller(
-        EnumSet.of(Scope.ADMIN),
-        List.of(ALL_TABLES),
-        ALL_GROUPS,
-        null,
-        true,
-        expiresAtMs,
-        credential);
+        EnumSet.of(Scope.ADMIN), List.of(ALL_TABLES), null, null, true, expiresAtMs, credential);
   }
 
   @Override
@@ -83,7 +78,7 @@ public record Caller(
   @Override
   public boolean allowsGroup(String group) {
     return allowsAnywhere(Scope.READ)
-        && groups.stream()
+        && groupPatterns().stream()
             .anyMatch(
                 pattern ->
                     pattern.endsWith("*")
@@ -199,7 +194,7 @@ public record Caller(
     if (key != null && (key.isEmpty() || key.contains("/"))) {
       throw new IllegalArgumentException("A token's key cannot be empty or hold a slash");
     }
-    for (String pattern : groups) {
+    for (String pattern : groupPatterns()) {
       if (!pattern.matches("[^*]+|[^*]*\\*")) {
         throw new IllegalArgumentException(
             "Groups are named as *, prefix* or by their ID, not as '" + pattern + "'");
@@ -211,6 +206,10 @@ public record Caller(
             "Tables are named as *, namespace.* or namespace.table, not as '" + pattern + "'");
       }
     }
+  }
+
+  private List<String> groupPatterns() {
+    return Objects.requireNonNullElse(groups, List.of("*"));
   }
 
   private boolean covers(@Nullable TableName table) {

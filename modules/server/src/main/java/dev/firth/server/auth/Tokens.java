@@ -27,6 +27,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +119,7 @@ public final class Tokens {
             .subject(subject)
             .claim(SCOPE, words)
             .claim(TABLES, grant.tables())
-            .claim(GROUPS, grant.groups().equals(Caller.ALL_GROUPS) ? null : grant.groups())
+            .claim(GROUPS, grant.groups())
             .claim(KEY, grant.key()),
         Instant.ofEpochMilli(grant.expiresAtMs()));
   }
@@ -205,8 +206,7 @@ public final class Tokens {
     List<String> tables =
         List.copyOf(Objects.requireNonNullElse(claims.getStringListClaim(TABLES), List.of()));
     List<String> groups =
-        List.copyOf(
-            Objects.requireNonNullElse(claims.getStringListClaim(GROUPS), Caller.ALL_GROUPS));
+        Optional.ofNullable(claims.getStringListClaim(GROUPS)).map(List::copyOf).orElse(null);
     Caller caller =
         new Caller(
             scopes, tables, groups, claims.getStringClaim(KEY), false, expiresAtMs, credential);

@@ -43,7 +43,7 @@ final class VerifiedTokens {
       tables = caller.tables();
       bytes += tables.stream().mapToLong(table -> STRING_BYTES + 2L * table.length()).sum();
     }
-    if (!caller.groups().equals(Caller.ALL_GROUPS)) {
+    if (caller.groups() != null) {
       bytes +=
           caller.groups().stream().mapToLong(group -> STRING_BYTES + 2L * group.length()).sum();
     }
