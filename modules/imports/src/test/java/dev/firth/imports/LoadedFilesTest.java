@@ -44,6 +44,20 @@ class LoadedFilesTest {
     assertThat(jobs.rows()).isEqualTo(3);
   }
 
+  @Test
+  void theRecordOutlastsASearchForOrphansButNotAPurge() {
+    jobs.create("");
+    jobs.load("monday", "'inputs': ['s3://lake/a']", "mon");
+
+    jobs.store.delete(jobs.keys("tables/.*(?<!parquet|avro|metadata.json)")).join();
+
+    assertThat(ask("'s3://lake/b', 's3://lake/a'").path("loaded")).hasToString("[1]");
+    node.catalog("DELETE", "/fleet/tables/history?purgeRequested=true", json("{}"));
+    node.tables.start();
+    jobs.loop.advance(4 * TestNode.GRACE_MS);
+    assertThat(jobs.keys(".*/_loaded/.*")).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"s3, s3a", "s3a, s3", "s3n, s3a"})
   void anObjectIsOneFileUnderEachOfItsSchemes(String first, String second) {

@@ -33,7 +33,7 @@ final class TestNode implements Peers, Owners {
   Access access = Access.OPEN;
 
   private final ManualLoop loop;
-  private final Tables tables;
+  final Tables tables;
   private final Imports imports;
 
   TestNode(ManualLoop loop, Store shared) {

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,18 +46,46 @@ public final class FileRecords {
   private final Storage storage;
   private final String folder;
 
+  /** Where releases up to 0.4.0 kept the records. */
+  private final String oldFolder;
+
   public FileRecords(Loop loop, Storage storage, UUID table) {
     this.loop = loop;
     this.storage = storage;
-    // The underscore hides it from Iceberg's search for orphans.
-    this.folder = Keys.table(table) + "_loaded/";
+    this.folder = Keys.records(table) + "_loaded/";
+    this.oldFolder = Keys.table(table) + "_loaded/";
   }
 
   public CompletableFuture<FileRecord> read(String key) {
     return storage
         .get(key)
         .thenApply(blob -> blob.orElseThrow(() -> DamagedException.missing(key)))
-        .thenCompose(this::parse);
+        .thenCompose(this::parse)
+        .thenCompose(
+            record ->
+                key.startsWith(oldFolder)
+                    ? copyOldRuns(record).thenApply(_ -> record)
+                    : completedFuture(record));
+  }
+
+  private CompletableFuture<Void> copyOldRuns(FileRecord record) {
+    return storage
+        .list(folder)
+        .thenApply(listed -> listed.stream().map(Listed::key).collect(Collectors.toSet()))
+        .thenCompose(
+            present ->
+                Waves.each(
+                    record.all().stream()
+                        .filter(run -> !present.contains(folder + run.name()))
+                        .toList(),
+                    1,
+                    run ->
+                        blocks(oldFolder, run)
+                            .thenCompose(
+                                blocks ->
+                                    storage.put(
+                                        folder + run.name(),
+                                        Unpooled.wrappedBuffer(blocks.toArray(byte[][]::new))))));
   }
 
   /** Answers with its key. */
@@ -92,7 +121,7 @@ public final class FileRecords {
                     places,
                     BLOCKS_AT_ONCE,
                     place ->
-                        block(place.run(), place.block())
+                        block(folder, place.run(), place.block())
                             .thenCompose(
                                 bytes ->
                                     loop.serve(
@@ -141,7 +170,7 @@ public final class FileRecords {
       return completedFuture(runs);
     }
     String name = name(record, ".run");
-    return Waves.flatMap(merged, Waves.RECORDS, this::blocks)
+    return Waves.flatMap(merged, Waves.RECORDS, run -> blocks(folder, run))
         .thenCompose(blocks -> loop.serve(() -> encode(name, merged, blocks, files)))
         .thenCompose(
             encoded -> {
@@ -155,8 +184,10 @@ public final class FileRecords {
   public CompletableFuture<Void> collect(String key, FileRecord record) {
     Set<String> needed = new HashSet<>(Set.of(key));
     record.all().forEach(run -> needed.add(folder + run.name()));
-    return storage
-        .list(folder)
+    return Waves.flatMap(
+            key.startsWith(oldFolder) ? List.of(folder) : List.of(folder, oldFolder),
+            Waves.RECORDS,
+            storage::list)
         .thenCompose(
             listed ->
                 storage.delete(
@@ -171,8 +202,9 @@ public final class FileRecords {
     return record.generation() + "-" + loop.nonce() + kind;
   }
 
-  private long generation(String key) {
-    return Long.parseLong(key, folder.length(), key.indexOf('-', folder.length()), 10);
+  private static long generation(String key) {
+    int start = key.lastIndexOf('/') + 1;
+    return Long.parseLong(key, start, key.indexOf('-', start), 10);
   }
 
   private CompletableFuture<FileRecord> parse(Blob blob) {
@@ -208,13 +240,13 @@ public final class FileRecords {
     return Run.encode(name, Collections.min(names), Collections.max(names), hashes);
   }
 
-  private CompletableFuture<List<byte[]>> blocks(Run run) {
+  private CompletableFuture<List<byte[]>> blocks(String from, Run run) {
     return Futures.map(
-        IntStream.range(0, run.blocks().size()).boxed().toList(), block -> block(run, block));
+        IntStream.range(0, run.blocks().size()).boxed().toList(), block -> block(from, run, block));
   }
 
-  private CompletableFuture<byte[]> block(Run run, int block) {
-    String key = folder + run.name();
+  private CompletableFuture<byte[]> block(String from, Run run, int block) {
+    String key = from + run.name();
     return storage
         .getRange(key, (long) block * Run.BLOCK_BYTES, run.length(block))
         .thenApply(

@@ -91,6 +91,7 @@ final class Purger {
     }
     return aged
         ? deleteAll(Keys.table(table.uuid()))
+            .thenCompose(_ -> deleteAll(Keys.records(table.uuid())))
             .thenCompose(_ -> forget(purge))
             .thenCompose(_ -> storage.delete(List.of(key)))
         : Futures.done();

@@ -78,6 +78,11 @@ public final class Keys {
     return "tables/" + table + "/";
   }
 
+  /** Holds a table's records out of reach of an engine's search for orphans in its folder. */
+  public static String records(UUID table) {
+    return "records/" + table + "/";
+  }
+
   /** The note of the latest revision that all of a table's owners have been told of. */
   public static String announcedRevision(UUID table) {
     return table(table) + "announced-revision";
