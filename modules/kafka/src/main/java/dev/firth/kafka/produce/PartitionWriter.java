@@ -54,6 +54,9 @@ final class PartitionWriter {
   private long waitingBytes;
   private boolean ownerFailed;
 
+  /** How many the table had at the last batch, or 0. */
+  private int buckets;
+
   PartitionWriter(
       Intake intake,
       Redirects redirects,
@@ -188,6 +191,7 @@ final class PartitionWriter {
         .thenCompose(
             converted -> {
               Write write = converted.write();
+              reportDoubling(batch, write.target().schema().buckets());
               Destination to = Destination.of(converted.share(Place.ALONE), sentBytes);
               CompletableFuture<Void> room =
                   awaitRate(call, write.bytes(), answer)
@@ -200,6 +204,15 @@ final class PartitionWriter {
                         }
                       });
             });
+  }
+
+  /** Producers look for new partitions only every five minutes, or after an error. */
+  private void reportDoubling(Batch batch, int bucketsNow) {
+    boolean doubled = buckets != 0 && bucketsNow > buckets;
+    buckets = bucketsNow;
+    if (doubled && batch.isIdempotent()) {
+      throw new FirthException(ErrorCode.NOT_OWNER, "Look the topic's partitions up again");
+    }
   }
 
   private CompletableFuture<Void> awaitRate(Call call, long bytes, CompletableFuture<?> answer) {

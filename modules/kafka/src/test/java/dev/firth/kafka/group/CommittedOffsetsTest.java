@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CommittedOffsetsTest extends GroupStories {
   private static final String KEY = "groups/alerts.json";
@@ -129,6 +130,14 @@ class CommittedOffsetsTest extends GroupStories {
     assertThat(over(abandoned, commit(0, 7))).isEqualTo(Errors.NOT_COORDINATOR);
     assertThat(cluster.offsets(node, 0)).containsExactly(9L);
     assertThat(over(connect(), commit(0, 7))).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new coordinator dates the stored commits by the time of day",
+      withExceptions = AssertionError.class)
+  void aLateCommitUndoesNothingThoughTheClockHasJumpedAhead() {
+    aLateCommitUndoesNothingAtTheNextCoordinator(600_000);
   }
 
   @Test
