@@ -253,6 +253,7 @@ paths:
         - { name: wait_ms, in: query, description: How long to wait for the first row, schema: { type: integer, default: 0, minimum: 0, maximum: 30000 } }
         - { name: max_bytes, in: query, description: Of rows as they are stored. One row is given however large it is., schema: { type: integer, default: 1048576, minimum: 1, maximum: 8388608 } }
         - { name: table_uuid, in: query, description: Answer `not_found` if another table has the name, schema: { type: string, format: uuid } }
+        - { name: stamp, in: query, description: Answer `conflict` if a backup from before this `Firth-Stamp` has been restored, schema: { type: string } }
       responses:
         "200":
           description: The rows, if any, with the table's current columns, `_bucket` and `_offset`
@@ -260,6 +261,7 @@ paths:
             Firth-Next-Offset: { description: The offset to ask for next, schema: { type: integer, format: int64 } }
             Firth-End-Offset: { description: The bucket has come at least this far, schema: { type: integer, format: int64 } }
             Firth-Table-Uuid: { schema: { type: string, format: uuid } }
+            Firth-Stamp: { schema: { type: string } }
             Firth-Buckets: { description: How many buckets the table has, schema: { type: integer } }
             Firth-Schema-Id: { schema: { type: integer } }
           content:
@@ -285,6 +287,7 @@ paths:
               required: [offsets]
               properties:
                 table_uuid: { type: string, format: uuid, description: Answer `not_found` if another table has the name }
+                stamp: { type: [string, "null"], description: As for one bucket }
                 offsets: { type: object, description: "By bucket. Null stands for its `start`.", additionalProperties: { type: [integer, "null"], format: int64 } }
       responses:
         "200":
@@ -292,6 +295,7 @@ paths:
           headers:
             Firth-Next-Offsets: { description: "JSON like `offsets`, for the buckets that have advanced", schema: { type: string } }
             Firth-Table-Uuid: { schema: { type: string, format: uuid } }
+            Firth-Stamp: { schema: { type: string } }
             Firth-Buckets: { schema: { type: integer } }
             Firth-Schema-Id: { schema: { type: integer } }
           content:
@@ -315,6 +319,7 @@ paths:
               schema:
                 type: object
                 properties:
+                  stamp: { type: string, description: As `Firth-Stamp` }
                   uuid: { type: string, format: uuid }
                   buckets:
                     type: array

@@ -1,5 +1,6 @@
 """A backup that is taken as the manual says restores every acknowledged row, and its write IDs."""
 
+import itertools
 import os
 import random
 import signal
@@ -38,6 +39,11 @@ def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how
         for number in range(3):
             acknowledge(cluster, f"w:{number}")
         group_offset(cluster, "test.kept", commit=3)
+        follower = client.follow("test.kept", "earliest")
+        assert len(list(itertools.islice(follower, 3))) == 3
+        before_backup = follower.position
+        (saved := tmp_path / "position").write_text(before_backup)
+        tail = "tail", "test.kept", "--limit", "1", "--position", str(saved)
         node = cluster.nodes[0]
         port = int(node.http.rpartition(":")[2])
         os.kill(node.pid, how)
@@ -46,6 +52,8 @@ def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how
         with cluster.serving(node.name, port, node.kafka):
             acknowledge(cluster, "w:3")
             group_offset(cluster, "test.kept", commit=4)
+            next(follower)
+            cluster.firth(*tail)
             writer.write({"robot": "r"}).result()
 
         for key in keys(cluster):
@@ -61,6 +69,10 @@ def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how
                 assert write(cluster, "test.kept", f"w:{number}")[1]["parts"][0]["duplicate"]
             assert cluster.read("test.kept", 4).num_rows == 4
             assert not damage(cluster)
+            assert next(client.follow("test.kept", position=before_backup))
+            for position in follower.position, saved.read_text():
+                with pytest.raises(firth.FirthError, match="from before this position"):
+                    client.follow("test.kept", position=position).poll(0)
             writer.write({"robot": "r"})
             with pytest.raises(firth.FirthError, match="gone back to an older copy"):
                 writer.flush()

@@ -32,7 +32,11 @@ def position_at(
     if unknown := chosen - offsets.keys():
         raise FirthError("not_found", f"{table} has no bucket {unknown.pop()!r}")
     own = {bucket: offset for bucket, offset in offsets.items() if bucket in chosen}
-    return json.dumps({"table_uuid": listed["uuid"], "buckets": len(offsets), "offsets": own})
+    return _position(listed["uuid"], listed.get("stamp"), len(offsets), own)
+
+
+def _position(uuid: str, stamp: str | None, buckets: int, offsets: dict[int, int | None]) -> str:
+    return json.dumps({"table_uuid": uuid, "stamp": stamp, "buckets": buckets, "offsets": offsets})
 
 
 class Follower:
@@ -41,8 +45,8 @@ class Follower:
     Iterating gives dicts, with `_bucket` and `_offset`, and never ends. For one thread.
 
     A read is repeated on other nodes until the client gives up. A failure leaves the position as it
-    was. Its code is `not_found` once the table has been dropped, and `offset_not_kept` if the next
-    rows are gone.
+    was. Its code is `not_found` once the table has been dropped, `conflict` once a backup from
+    before the position has been restored, and `offset_not_kept` if the next rows are gone.
     """
 
     def __init__(self, cluster: Cluster, table: str, position: str) -> None:
@@ -51,6 +55,7 @@ class Follower:
         try:
             saved = json.loads(position)
             self._uuid = str(saved["table_uuid"])
+            self._stamp: str | None = saved.get("stamp")
             self._buckets = int(saved["buckets"])
             # None stands for the first offset of a bucket that a doubling has made.
             self._offsets: dict[int, int | None] = _by_bucket(saved["offsets"])
@@ -68,9 +73,7 @@ class Follower:
     @property
     def position(self) -> str:
         """The place after the last row that was returned, as text for `Client.follow`."""
-        return json.dumps(
-            {"table_uuid": self._uuid, "buckets": self._buckets, "offsets": self._offsets}
-        )
+        return _position(self._uuid, self._stamp, self._buckets, self._offsets)
 
     def poll(self, timeout_s: float = _WAIT_S) -> pa.Table:
         """The next rows, or none if there are none in time. It takes longer while nodes fail."""
@@ -116,6 +119,8 @@ class Follower:
             "POST", path, self.position.encode(), wait_s + HANDOFF_S, _ARROW, self._connection
         )
         self._next_offsets = _by_bucket(json.loads(headers["Firth-Next-Offsets"]))
+        if self._next_offsets:
+            self._stamp = headers.get("Firth-Stamp")
         self._grow_to(int(headers["Firth-Buckets"]))
         self._rows, self._returned = pa.ipc.open_stream(body).read_all(), 0
         if not len(self._rows):

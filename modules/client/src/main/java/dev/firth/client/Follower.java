@@ -3,6 +3,7 @@ package dev.firth.client;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.firth.client.net.IoThread;
 import dev.firth.wire.ErrorCode;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A read is repeated on other nodes for {@link ClientSettings#giveUpAfter}. A failure leaves the
  * position as it was. It has the code {@link ErrorCode#NOT_FOUND} once the table has been dropped,
- * and {@link ErrorCode#OFFSET_NOT_KEPT} if the next rows are gone. An interrupt ends a wait.
+ * {@link ErrorCode#CONFLICT} once a backup from before the position has been restored, and {@link
+ * ErrorCode#OFFSET_NOT_KEPT} if the next rows are gone. An interrupt ends a wait.
  */
 public final class Follower implements Iterable<FollowedRow> {
   /** An idle follower hears of new buckets only when its call ends. */
@@ -166,6 +168,9 @@ public final class Follower implements Iterable<FollowedRow> {
         api.exchange("POST", path + "/rows?wait_ms=" + waitMs, position.json(), timeout);
     unread.addAll(answer.body().lines().map(Follower::parse).toList());
     headers = answer.headers();
+    if (!nextOffsets(headers).isEmpty()) {
+      headers.firstValue("Firth-Stamp").ifPresent(position::stamp);
+    }
     finishAnswer();
   }
 
@@ -174,12 +179,16 @@ public final class Follower implements Iterable<FollowedRow> {
     if (headers == null || !unread.isEmpty()) {
       return;
     }
-    Api.parse(headers.firstValue("Firth-Next-Offsets").orElseThrow())
+    nextOffsets(headers)
         .properties()
         .forEach(
             next -> position.advance(Integer.parseInt(next.getKey()), next.getValue().asLong()));
     position.growTo((int) headers.firstValueAsLong("Firth-Buckets").orElseThrow());
     headers = null;
+  }
+
+  private static JsonNode nextOffsets(HttpHeaders headers) {
+    return Api.parse(headers.firstValue("Firth-Next-Offsets").orElseThrow());
   }
 
   private void learnNodes(Api through) {

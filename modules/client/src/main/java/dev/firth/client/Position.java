@@ -28,6 +28,7 @@ final class Position {
             JsonNodeFactory.instance
                 .objectNode()
                 .put("table_uuid", listed.path("uuid").asText())
+                .put("stamp", listed.path("stamp").textValue())
                 .put("buckets", buckets.size()));
     for (int bucket : chosen.length > 0 ? chosen : IntStream.range(0, buckets.size()).toArray()) {
       if (!buckets.has(bucket)) {
@@ -50,6 +51,11 @@ final class Position {
 
   void advance(int bucket, long next) {
     offsets.put(Integer.toString(bucket), next);
+  }
+
+  /** Notes the stamp of an answer that moves offsets, by which a node recognises a restore. */
+  void stamp(String stamp) {
+    json.put("stamp", stamp);
   }
 
   /** After a doubling, adds the new buckets that have keys of these, from their first rows. */

@@ -8,6 +8,7 @@ import dev.firth.cluster.flush.InheritedRows;
 import dev.firth.cluster.flush.TableFlusher;
 import dev.firth.cluster.follow.BucketReader;
 import dev.firth.cluster.follow.LogReader;
+import dev.firth.cluster.follow.Stamps;
 import dev.firth.cluster.membership.ClusterIdentity;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.Heartbeat;
@@ -27,6 +28,7 @@ import dev.firth.runtime.Loop;
 import dev.firth.runtime.MemoryUse;
 import dev.firth.runtime.Peers;
 import dev.firth.store.DamagedException;
+import dev.firth.store.Priority;
 import dev.firth.store.Storage;
 import dev.firth.store.Store;
 import dev.firth.tables.Owners;
@@ -94,6 +96,7 @@ public final class Cluster implements Writes, Owners {
   private final Tables tables;
   private final KnownTables known;
   private final LastHeartbeat lastHeartbeat;
+  private final Stamps stamps;
   private final PastLives pastLives;
   private final Counters counters = new Counters();
   private final CompletableFuture<Void> started = new CompletableFuture<>();
@@ -125,6 +128,10 @@ public final class Cluster implements Writes, Owners {
     this.address = new OwnAddress(world.loop(), world.peers(), settings.url());
     this.identity = new ClusterIdentity(world.storage());
     this.current = incarnate();
+    this.stamps =
+        new Stamps(
+            world.storage().at(Priority.READER),
+            () -> lastHeartbeat.stamp(current.context.self(), current.beats()));
     this.reader =
         new LogReader(
             world.loop(), known, tables.committedRows(), () -> serving().ownerFinder, counters);
@@ -160,6 +167,10 @@ public final class Cluster implements Writes, Owners {
 
   public BucketReader reader() {
     return reader;
+  }
+
+  public Stamps stamps() {
+    return stamps;
   }
 
   public ClusterIdentity identity() {

@@ -1,5 +1,6 @@
 package dev.firth.cluster;
 
+import dev.firth.cluster.follow.Stamps;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
@@ -36,6 +37,11 @@ final class LastHeartbeat {
   CompletableFuture<?> requireOnStore(Member current, long beats) {
     landed(current, beats);
     return counter == 0 ? Futures.done() : NodeRecord.read(storage, incarnation, counter);
+  }
+
+  Stamps.Stamp stamp(Member current, long beats) {
+    landed(current, beats);
+    return new Stamps.Stamp(counter == 0 ? current.id() : incarnation, counter);
   }
 
   private void landed(Member by, long beats) {

@@ -7,6 +7,7 @@ import dev.firth.cluster.NodeStatus;
 import dev.firth.cluster.TableOwners;
 import dev.firth.cluster.Writes;
 import dev.firth.cluster.follow.BucketReader;
+import dev.firth.cluster.follow.Stamps;
 import dev.firth.cluster.membership.ClusterIdentity;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.time.ClusterClock;
@@ -132,6 +133,10 @@ public final class Node {
 
   public BucketReader reader() {
     return cluster.reader();
+  }
+
+  public Stamps stamps() {
+    return cluster.stamps();
   }
 
   public ApiHandler catalog() {

@@ -38,7 +38,7 @@ final class FollowApi {
   /** How often a waiting read looks whether its client has gone, or the node is leaving. */
   private static final long LOOK_EVERY_MS = 1_000;
 
-  record Offsets(UUID uuid, List<BucketOffset> buckets) {}
+  record Offsets(UUID uuid, String stamp, List<BucketOffset> buckets) {}
 
   record BucketOffset(int bucket, long offset, long start, @Nullable Integer parent) {}
 
@@ -57,7 +57,7 @@ final class FollowApi {
     this.reader = node.reader();
     this.notice = notice;
     this.budget = budget;
-    this.answers = new RowAnswers(loop, budget);
+    this.answers = new RowAnswers(loop, node.stamps(), budget);
   }
 
   /** Called on {@code io}. */
@@ -80,7 +80,7 @@ final class FollowApi {
     return Futures.enter(
         loop::admit,
         () ->
-            inTable(name, request.query().get("table_uuid"), read)
+            inTable(name, request.query().get("table_uuid"), request.query().get("stamp"), read)
                 .thenCompose(
                     page -> {
                       // The token may have expired, or been revoked, during the wait.
@@ -109,6 +109,7 @@ final class FollowApi {
             inTable(
                     name,
                     position.tableUuid(),
+                    position.stamp(),
                     known ->
                         withBuckets(known, position)
                             .thenCompose(reader::withStarts)
@@ -140,7 +141,8 @@ final class FollowApi {
                 Futures.map(
                         IntStream.range(0, table.layout().buckets()).boxed().toList(),
                         n -> at.apply(table.ref(), n).thenApply(found -> describe(table, n, found)))
-                    .thenApply(buckets -> new Offsets(table.ref().uuid(), buckets)));
+                    .thenApply(
+                        buckets -> new Offsets(table.ref().uuid(), node.stamps().now(), buckets)));
   }
 
   static TableName readable(ApiRequest request, Caller caller) {
@@ -159,9 +161,13 @@ final class FollowApi {
    * UUID is only compared, and finds no table, because tokens allow tables by name.
    */
   private <T> CompletableFuture<T> inTable(
-      TableName name, @Nullable String uuid, Function<StreamTable, CompletableFuture<T>> read) {
-    return node.writes()
-        .table(name)
+      TableName name,
+      @Nullable String uuid,
+      @Nullable String stamp,
+      Function<StreamTable, CompletableFuture<T>> read) {
+    return node.stamps()
+        .require(stamp)
+        .thenCompose(_ -> node.writes().table(name))
         .thenApply(cached -> requireUuid(cached, uuid, ErrorCode.STALE_TABLE))
         .thenCompose(read)
         .exceptionallyCompose(

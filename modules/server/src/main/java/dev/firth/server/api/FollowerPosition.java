@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a follower has read some buckets of a table.
  *
+ * @param stamp that of the last answer that moved any offset
  * @param offsets the next offset of each bucket. Null stands for the bucket's first.
  */
-record FollowerPosition(@Nullable String tableUuid, Map<Integer, @Nullable Long> offsets) {
+record FollowerPosition(
+    @Nullable String tableUuid, @Nullable String stamp, Map<Integer, @Nullable Long> offsets) {
   private static final int MAX_BYTES = 64 * Limits.BUCKETS;
 
   static FollowerPosition parse(byte[] json) {

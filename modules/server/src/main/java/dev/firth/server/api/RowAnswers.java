@@ -2,6 +2,7 @@ package dev.firth.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.cluster.follow.BucketReader;
+import dev.firth.cluster.follow.Stamps;
 import dev.firth.rows.LoggedRows;
 import dev.firth.rows.RowPrinter;
 import dev.firth.rows.RowRuns;
@@ -42,12 +43,14 @@ final class RowAnswers {
   private static final int MAX_ANSWER_BYTES = 256 << 20;
 
   private final Loop loop;
+  private final Stamps stamps;
   private final BodyBudget budget;
   private final int maxAnswerBytes;
   private final Gate waiting;
   private final Gate printing = new Gate(2L * BucketReader.MAX_BYTES);
 
-  RowAnswers(Loop loop, BodyBudget budget) {
+  RowAnswers(Loop loop, Stamps stamps, BodyBudget budget) {
+    this.stamps = stamps;
     this.loop = loop;
     this.budget = budget;
     // Less than the largest claim, so that a row which can never fit is told so on a busy node too.
@@ -97,13 +100,15 @@ final class RowAnswers {
       Executor io,
       Function<RowPrinter.Printed, Map<String, String>> offsetHeaders) {
     boolean arrow = request.headers().getOrDefault("accept", "").contains(ARROW);
+    String stamp = stamps.now();
     long bytes = RowRuns.bytes(rows);
     BodyBudget.Claim memory = budget.open();
     Callable<ApiResponse> answer =
         () -> {
           requireRoom(bytes == 0 || budget.hasRoomToWait());
           RowPrinter printer = new RowPrinter(table.layout(), rows, maxAnswerBytes, memory::resize);
-          return answer(table, arrow ? printer.arrow() : printer.jsonLines(), arrow, offsetHeaders);
+          return answer(
+              table, stamp, arrow ? printer.arrow() : printer.jsonLines(), arrow, offsetHeaders);
         };
     if (bytes < SMALL_BYTES) {
       return Futures.callOn(io, answer).whenComplete((_, _) -> memory.release());
@@ -142,6 +147,7 @@ final class RowAnswers {
 
   private static ApiResponse answer(
       StreamTable table,
+      String stamp,
       RowPrinter.Printed printed,
       boolean arrow,
       Function<RowPrinter.Printed, Map<String, String>> offsetHeaders) {
@@ -150,6 +156,7 @@ final class RowAnswers {
     headers.put("Content-Type", arrow ? ARROW : JSON_LINES);
     headers.put("Cache-Control", "no-store");
     headers.put("Firth-Table-Uuid", table.ref().uuid().toString());
+    headers.put("Firth-Stamp", stamp);
     headers.put("Firth-Buckets", Integer.toString(layout.buckets()));
     headers.put("Firth-Schema-Id", Integer.toString(layout.schemaId()));
     return new ApiResponse(200, headers, printed.body());

@@ -1,0 +1,98 @@
+package dev.firth.cluster.follow;
+
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.SharedReads;
+import dev.firth.store.Storage;
+import dev.firth.store.Stored;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether a follower's offsets were given out in a past that a restore has undone.
+ *
+ * <p>A stamp names the last stored heartbeat of the node that answered. Node records are never
+ * deleted and their counters only rise, so a store that lacks that heartbeat has gone back. Used on
+ * the loop.
+ */
+public final class Stamps {
+  private static final Pattern TEXT = Pattern.compile("([0-9a-f]{16})-([0-9]{1,18})");
+
+  /** A heartbeat that is on the store. */
+  public record Stamp(String incarnation, long counter) {}
+
+  private final Supplier<Stamp> lastHeartbeat;
+  private final SharedReads<String, Optional<NodeRecord>> records;
+
+  /** By incarnation, the highest counter that needs no read of the store. */
+  private final Map<String, Long> known = new HashMap<>();
+
+  public Stamps(Storage storage, Supplier<Stamp> lastHeartbeat) {
+    this.lastHeartbeat = lastHeartbeat;
+    records =
+        new SharedReads<>(
+            id ->
+                storage
+                    .get(NodeRecord.key(id))
+                    .thenApply(found -> Stored.parse(found, NodeRecord.class).map(Stored::value)));
+  }
+
+  /** The stamp for an answer whose rows have been read. */
+  public String now() {
+    Stamp own = lastHeartbeat.get();
+    known.put(own.incarnation(), Long.MAX_VALUE);
+    return own.incarnation() + "-" + own.counter();
+  }
+
+  /** Fails with {@link ErrorCode#CONFLICT} if the store is a copy from before the stamp. */
+  public CompletableFuture<Void> require(@Nullable String text) {
+    if (text == null) {
+      return Futures.done();
+    }
+    Stamp stamp = parse(text);
+    return isKnown(stamp)
+        ? Futures.done()
+        : records
+            .read(stamp.incarnation())
+            .thenAccept(
+                record -> {
+                  record.ifPresent(this::learn);
+                  if (!isKnown(stamp)) {
+                    throw new FirthException(
+                        ErrorCode.CONFLICT,
+                        "The cluster has gone back to a copy from before this position, whose offsets may now hold other rows. Follow the table anew, from the time of the backup");
+                  }
+                });
+  }
+
+  private boolean isKnown(Stamp stamp) {
+    return stamp.counter() <= known.getOrDefault(stamp.incarnation(), -1L);
+  }
+
+  /** A restore stops every node, so one that beats beside this node has no undone heartbeats. */
+  private void learn(NodeRecord record) {
+    if (record.state() == NodeRecord.State.LIVE) {
+      known.merge(
+          record.member().id(), record.counter(), (was, is) -> is > was ? Long.MAX_VALUE : was);
+    } else {
+      // Its last swap was no heartbeat.
+      known.merge(record.member().id(), record.counter() - 1, Math::max);
+    }
+  }
+
+  private static Stamp parse(String text) {
+    Matcher parts = TEXT.matcher(text);
+    if (!parts.matches()) {
+      throw new FirthException(ErrorCode.INVALID, "'stamp' must be the Firth-Stamp of an answer");
+    }
+    return new Stamp(parts.group(1), Long.parseLong(parts.group(2)));
+  }
+}

@@ -1,0 +1,57 @@
+package dev.firth.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.cluster.follow.Stamps;
+import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.membership.Progress;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.ManualLoop;
+import dev.firth.store.Storage;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StampsTest {
+  private static final String OTHER = "00000000000000aa";
+
+  private final ManualLoop loop = new ManualLoop(1);
+  private final Fixtures.HoldingStore store = new Fixtures.HoldingStore(loop);
+  private final Storage storage = new Storage(loop, store);
+  private final Stamps stamps = new Stamps(storage, () -> new Stamps.Stamp("00000000000000ff", 7));
+
+  @Test
+  void aHeartbeatThatTheStoreLacksIsOfAnUndonePast() {
+    assertRefused(OTHER + "-0", "gone back");
+    store(NodeRecord.State.LIVE, 5);
+    loop.await(stamps.require(OTHER + "-5"));
+    assertRefused(OTHER + "-6", "gone back");
+    store(NodeRecord.State.FROZEN, 6);
+    assertRefused(OTHER + "-6", "gone back");
+    assertRefused("../roster-1", "must be the Firth-Stamp");
+  }
+
+  @Test
+  void stampsOfRunningNodesAndPositionsWithoutOneCostNoRead() {
+    for (int counter : List.of(5, 6)) {
+      store(NodeRecord.State.LIVE, counter);
+      loop.await(stamps.require(OTHER + "-" + counter));
+    }
+
+    assertThat(stamps.require(OTHER + "-1000")).isCompleted();
+    assertThat(stamps.require(stamps.now())).isCompleted();
+    assertThat(stamps.require(null)).isCompleted();
+  }
+
+  private void store(NodeRecord.State state, long counter) {
+    var record =
+        new NodeRecord(
+            Records.FORMAT, counter, "", new Member(OTHER, "", "", ""), state, Progress.START);
+    loop.await(store.put(NodeRecord.key(OTHER), Unpooled.wrappedBuffer(Json.write(record))));
+  }
+
+  private void assertRefused(String stamp, String why) {
+    assertThatThrownBy(() -> loop.await(stamps.require(stamp))).hasMessageContaining(why);
+  }
+}
