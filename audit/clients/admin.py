@@ -27,6 +27,8 @@ BUSY_UPKEEP = {
     "history.expire.max-snapshot-age-ms": "10000",
     "firth.compaction.files": "8",
 }
+_HELD_UP_SECONDS = 15
+"""For how long a doubling may be refused. A node does that for 2 s after it wakes."""
 _PRODUCED = {"firth.bucketing": "producer", "firth.kafka.value": "json"}
 _RETENTION = {"firth.retention.column": "ts", "firth.retention.ms": str(RETENTION_SECONDS * 1000)}
 
@@ -70,10 +72,11 @@ class Admin:
         update = {"action": "set-properties", "updates": {"firth.buckets": str(count)}}
         sent = time.monotonic()
         # A node that was paused refuses the change, and asks for it again.
-        replies = (
-            self.change({"requirements": [], "updates": [update]}) for _ in itertools.count()
-        )
-        reply = next(reply for reply in replies if b"was held up" not in reply.body)
+        commit = {"requirements": [], "updates": [update]}
+        reply = self.change(commit)
+        give_up = reply.answered + _HELD_UP_SECONDS
+        while b"was held up" in reply.body and time.monotonic() < give_up:
+            reply = self.change(commit)
         if reply.status != 200:
             raise ValueError(f"Doubling {self._table.name}: {reply}")
         self._context.recorder.add(Doubled(self._table.name, count, sent, reply.answered))

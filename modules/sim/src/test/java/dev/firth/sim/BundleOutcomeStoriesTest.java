@@ -7,15 +7,22 @@ import static dev.firth.sim.Story.FOREVER;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.cluster.log.Segment;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Api;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Place;
+import dev.firth.wire.Share;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -61,6 +68,32 @@ final class BundleOutcomeStoriesTest {
       Write[] shares = acknowledged("unrecorded");
       story.faults.crash(coordinator, 1_500);
       return shares;
+    }
+
+    /** As {@link #unrecorded}, with all its rows at one other owner. */
+    Write unrecordedIn(Host owner) {
+      story.world.run(10_000);
+      story.faults.cutFromStore(Story.at(coordinator, Step.HEARTBEAT), false, 1_000);
+      CompletableFuture<Answer> answer = new CompletableFuture<>();
+      Write write = sendTo(owner, answer::complete);
+      story.until(answer::isDone);
+      assertThat(answer.join()).isInstanceOf(Answer.Ack.class);
+      story.faults.crash(coordinator, 1_500);
+      return write;
+    }
+
+    /** Has the coordinator try once to write a row of another owner. */
+    Write sendTo(Host owner, Consumer<Answer> then) {
+      int bucket = bucketOf(owner);
+      Write write = OneTry.write(story, "elsewhere", bucket);
+      Share share = OneTry.share(story, write, bucket, Place.ALONE);
+      story.rig.ledger().abandoned(write);
+      OneTry.send(coordinator, share.part(0, share.rowCount(), share.rows()).asSpread(), then);
+      return write;
+    }
+
+    int bucketOf(Host owner) {
+      return IntStream.range(0, 16).filter(b -> story.owner(b) == owner).min().orElseThrow();
     }
 
     /** A write whose parts are in every log but the first owner's, where it is on its way. */
@@ -212,6 +245,64 @@ final class BundleOutcomeStoriesTest {
 
     stage.assertOthersGoOn(20_000);
     Damages.endWith(stage.story, stuck);
+  }
+
+  /** Nothing in its own log waits for the verdict, but nobody would give one after it retired. */
+  @Stories
+  void aCoordinatorWithNoPartOfItsOwnIsRetiredOnlyWithAVerdict(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    String coordinator = story.incarnation(0);
+    story.faults.cutFromStore(request -> request.writes() && isVerdict(request), false, FOREVER);
+    Write write = stage.unrecordedIn(stage.owners.getFirst());
+    story.world.run(20_000);
+    assertThat(story.record(coordinator).state()).isEqualTo(NodeRecord.State.FROZEN);
+    stage.end("heirs commit a bundle", new Write[] {write});
+  }
+
+  /** Its rows are committed, but heirs would take a retired owner for one that logged nothing. */
+  @Stories
+  void aDrainWaitsForTheVerdictOnABundleThatItHasCommitted(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    Host owner = stage.owners.getFirst();
+    String incarnation = owner.node().status().self().id();
+    story.faults.cutFromStore(request -> request.writes() && isVerdict(request), false, FOREVER);
+    Write write = stage.unrecordedIn(owner);
+    story.until(write::visible);
+    story.faults.drain(owner, FOREVER);
+    story.world.run(15_000);
+    assertThat(story.record(incarnation).state()).isNotEqualTo(NodeRecord.State.RETIRED);
+    stage.end("heirs commit a bundle", new Write[] {write});
+  }
+
+  /** The write belongs to the time of its bundle, however late that is decided. */
+  @Stories
+  void noVersionPassesABundleWhoseOutcomeItsOwnerLacks(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    story.faults.cutFromStore(request -> request.writes() && isVerdict(request), false, FOREVER);
+    story.faults.hold(Story.at(stage.owners.getFirst(), Step.SEGMENT), 600);
+    long sentMs = story.world.wallMs();
+    Write write = stage.sendTo(stage.owners.getFirst(), _ -> {});
+    story.world.run(500);
+    story.faults.crash(stage.coordinator, 1_500);
+    story.writeFor(List.of(story.stream(stage.bucketOf(stage.owners.getLast()))), 10_000);
+
+    JsonNode table =
+        story
+            .<Api.Reply>await(
+                then ->
+                    story
+                        .rig
+                        .clients()
+                        .api()
+                        .catalog("GET", "namespaces/fleet/tables/frames", "", then))
+            .body();
+    assertThat(table.findValues("firth.complete-through-ms"))
+        .isNotEmpty()
+        .allSatisfy(through -> assertThat(through.asLong()).isLessThan(sentMs + 500));
+    stage.end("heirs commit a bundle", new Write[] {write});
   }
 
   @Stories

@@ -97,7 +97,8 @@ class HandoffStoriesTest {
       List<Host> heirs = story.rig.running().stream().filter(host -> host != old).toList();
       story.faults.hold(at(heirs.get(slow), Step.READ_LOG), 20_000);
       story.faults.crash(old, FOREVER);
-      assertThat(story.world.runUntil(() -> story.owner(0) != old, 4_500)).isTrue();
+      story.world.run(4_500);
+      assertThat(story.owner(0)).isNotSameAs(old);
       story.end();
     }
   }

@@ -12,6 +12,7 @@ import dev.firth.sim.load.Api;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
 import dev.firth.tables.StreamTable;
+import dev.firth.tables.Ticks;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
@@ -106,12 +107,16 @@ final class RevisionStoriesTest {
       story.write(stream);
       story.world.run(4_000);
       Host owner = story.owner(0);
-      assertThat(change(story).status()).isEqualTo(200);
       long before = files(story);
 
-      // The stream still has the first description, and its shares claim to have been begun.
+      // The write and the change fall between two ticks, so the file is made after both.
+      story.rig.store().setLatency(2, 4);
+      long tickMs = Ticks.from(story.table.ref(), story.world.wallMs());
+      story.world.run(tickMs - story.world.wallMs() + 50);
       Write many = stream.write("many", 50);
       story.until(many::acknowledged);
+      assertThat(change(story).status()).isEqualTo(200);
+      assertThat(story.world.wallMs()).isLessThan(tickMs + Ticks.TICK_MS);
       if (ownerDies) {
         story.faults.crash(owner, 0);
       }

@@ -40,6 +40,7 @@ class SeedsTest {
             "a write is refused for overload",
             "a dropped table's name is used again",
             "a schema change succeeds",
+            "a write for an earlier revision is turned back",
             "a commit races an abort",
             "a worker reports after the commit",
             "files are compacted",

@@ -145,6 +145,36 @@ class TailStoriesTest {
     story.end();
   }
 
+  /**
+   * The first heirs die after the handover. The next must not call the buckets complete up to now,
+   * as their new owner has acknowledged rows, and is slow to be heard from.
+   */
+  @Stories
+  void norDoesAnHeirThatComesAfterTheHandover(long seed) {
+    Story story = new Story(seed, 16);
+    story.rig.running().getLast().drain();
+    story.world.run(3_000);
+    story.writeFor(IntStream.range(0, 16).mapToObj(story::stream).toList(), 1_000);
+    Host spare = story.rig.start("node-2");
+    story.world.run(6_000);
+    Host old = story.owner(0);
+    String heir = spare.node().status().self().id();
+    int elsewhere = IntStream.range(0, 16).filter(b -> story.owner(b) != old).min().orElseThrow();
+    List<Host> first = story.rig.running();
+    story.faults.hold(r -> Step.of(r) == Step.DATA && first.contains(r.from()), FOREVER);
+    story.write(story.stream(0));
+    story.faults.crash(old, FOREVER);
+    story.until(() -> IntStream.range(0, 16).noneMatch(b -> story.owner(b) == old));
+    assertThat(story.owner(0)).isSameAs(spare);
+    story.write(story.stream(0).via(spare.name()));
+    Write later = story.write(story.stream(elsewhere).via(spare.name()));
+
+    story.faults.hold(request -> request.key().startsWith("logs/" + heir), 15_000);
+    first.forEach(host -> story.faults.crash(host, 500));
+    story.until(later::visible);
+    story.end();
+  }
+
   /** The committer goes on asking the idle owner, which does not know that it has an heir. */
   @Stories
   void norDoesAnIdleOwnerThatIsFrozenUnawares(long seed) {

@@ -19,9 +19,7 @@ public record Basis(int revision, int specId, Claim claim, int schemaChecksum) {
     /** Take it, unless the table has a later revision. */
     NEW,
     /** Turn it back. Its rows no longer fit the table, and can only be a duplicate. */
-    REPEAT,
-    /** Take it in any case, as another share of its write is in the table. */
-    BEGUN
+    REPEAT
   }
 
   public Basis(int revision, int specId, Claim claim) {

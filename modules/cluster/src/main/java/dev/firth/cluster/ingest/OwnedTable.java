@@ -211,11 +211,8 @@ public final class OwnedTable implements KnownTable.Owner {
 
   /** Whether a share with a new ID may be logged. */
   boolean takes(Basis basis) {
-    return switch (basis.claim()) {
-      case NEW -> !basis.checked() || basis.revision() == known.revision();
-      case REPEAT -> false;
-      case BEGUN -> true;
-    };
+    return basis.claim() == Basis.Claim.NEW
+        && (!basis.checked() || basis.revision() == known.revision());
   }
 
   /**
@@ -224,7 +221,7 @@ public final class OwnedTable implements KnownTable.Owner {
    */
   @Nullable CompletableFuture<Void> announcement(Basis basis) {
     int revision = basis.revision();
-    if (revision <= announcedRevision || basis.claim() != Basis.Claim.NEW) {
+    if (revision <= announcedRevision) {
       return null;
     }
     CompletableFuture<Void> told =

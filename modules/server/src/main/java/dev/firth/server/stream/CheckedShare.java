@@ -35,10 +35,6 @@ record CheckedShare(Share share, RowSchema schema, @Nullable FirthException ifNe
   /** Throws if the table has never taken such rows. */
   static CheckedShare fromClient(Share share, Target target) {
     Frames.checkIdOfWrite(share.id());
-    if (share.basis().claim() == Basis.Claim.BEGUN) {
-      throw new FirthException(
-          ErrorCode.INVALID, "A write must be sent whole. Upgrade the client to 0.4.0 or later");
-    }
     requireSameHistory(share, target);
     try {
       return under(target.schema().specId(), share, target, null);
@@ -89,8 +85,7 @@ record CheckedShare(Share share, RowSchema schema, @Nullable FirthException ifNe
     }
     boolean outdated =
         ifNew != null || (sent.revision() != 0 && sent.revision() < target.revision());
-    Basis.Claim claim =
-        outdated && sent.claim() == Basis.Claim.NEW ? Basis.Claim.REPEAT : sent.claim();
+    Basis.Claim claim = outdated ? Basis.Claim.REPEAT : sent.claim();
     return new CheckedShare(share.on(new Basis(target.revision(), specId, claim)), schema, ifNew);
   }
 

@@ -57,7 +57,11 @@ public final class Api {
 
   /** Runs a request on any node's loop, once. */
   public <T> CompletableFuture<T> once(Function<Node, CompletableFuture<T>> request) {
-    return network.call(Network.CLIENTS, anyNode(), TIMEOUT_MS, h -> request.apply(h.node()));
+    return onceAt(anyNode(), request);
+  }
+
+  <T> CompletableFuture<T> onceAt(String node, Function<Node, CompletableFuture<T>> request) {
+    return network.call(Network.CLIENTS, node, TIMEOUT_MS, h -> request.apply(h.node()));
   }
 
   /**

@@ -47,8 +47,13 @@ record Message(List<Stream> streams, List<Write> shares, Schema firstSchema) {
         shares.stream().mapToInt(Write::rowCount).sum(),
         rows.flip(),
         false,
-        // Its columns keep their meaning through every change, so it need never be turned back.
-        new Basis(layout.revision(), layout.spec().specId(), Basis.Claim.BEGUN),
+        basis(),
         spread);
+  }
+
+  /** Its columns keep their meaning through every change, so its rows fit any later revision. */
+  Basis basis() {
+    StreamLayout layout = streams.getFirst().table.layout();
+    return new Basis(layout.revision(), layout.spec().specId(), Basis.Claim.NEW);
   }
 }

@@ -202,10 +202,14 @@ public final class Stream {
   void sendOnce(String to, Message message, Share share, long ticket, Consumer<Answer> then) {
     long sending = clients.ledger().sending(message.shares(), ticket);
     world.trace(() -> "client sends " + message.shares() + " at " + share.place() + " to " + to);
+    boolean repeat = message.shares().stream().anyMatch(Write::acknowledged);
     submit(
         to,
-        share,
+        share.on(message.basis()),
         answer -> {
+          if (answer instanceof Answer.Refusal no && no.code() == ErrorCode.STALE_REVISION) {
+            turnedBack(to, message, repeat);
+          }
           judge(message, share, sending, answer);
           then.accept(answer);
         });
@@ -262,7 +266,7 @@ public final class Stream {
         boolean gone = code == ErrorCode.NOT_FOUND || code == ErrorCode.STALE_TABLE;
         if (code == ErrorCode.STALE_TABLE && !share.spread() && isStale(message, share.bucket())) {
           world.mark("a share that was split under an old N is refused");
-          lookUp();
+          lookUp(clients.api().anyNode());
         } else if (code == ErrorCode.ID_REUSED) {
           clients.ledger().lostRace(message.shares());
         } else if (gone ? !dropped() : !code.retry()) {
@@ -276,9 +280,19 @@ public final class Stream {
     }
   }
 
-  private void lookUp() {
+  /** That answer says that the table has changed, and also that the write's ID is new. */
+  private void turnedBack(String by, Message message, boolean wasAcknowledged) {
+    if (wasAcknowledged) {
+      world.fail("no wrong refusal", message.shares() + " was acknowledged, and is called new");
+    }
+    world.mark("a write for an earlier revision is turned back");
+    lookUp(by);
+  }
+
+  private void lookUp(String at) {
+    world.trace(() -> "client looks " + table.ref() + " up at " + at);
     Futures.on(
-        clients.api().once(any -> any.writes().reload(table.ref().name())),
+        clients.api().onceAt(at, node -> node.writes().reload(table.ref().name())),
         found -> {
           if (found.ref().equals(table.ref())) {
             lookedUp.accept(found);
