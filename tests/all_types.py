@@ -30,7 +30,7 @@ SCHEMA = pa.schema(
         ("stops", pa.list_(pa.struct([("name", pa.string()), ("at", pa.date32())]))),
     ]
 )
-# A node takes no file that has bounds of UUIDs.
+# A node takes no file that has bounds or a dictionary of UUIDs.
 BOUNDED = [field.name for field in SCHEMA if field.type != pa.uuid()]
 
 _FULL: dict[str, Any] = {

@@ -160,7 +160,13 @@ def test_bounds_cover_every_row_group(cluster: DevCluster, table: str) -> None:
 def test_filters_find_the_rows_of_every_type(cluster: DevCluster, table: str) -> None:
     bulk = Bulk(cluster, table, 1, all_types.SCHEMA)
     files = (all_types.table(range(n, n + 1)) for n in range(3))
-    bulk.work(0, *(parquet(rows, write_statistics=all_types.BOUNDED) for rows in files))
+    bulk.work(
+        0,
+        *(
+            parquet(rows, write_statistics=all_types.BOUNDED, use_dictionary=all_types.BOUNDED)
+            for rows in files
+        ),
+    )
     bulk.commit()
     imported = cluster.catalog().load_table(table)
 

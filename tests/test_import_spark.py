@@ -146,7 +146,15 @@ def test_spark_reads_pyarrows_files(cluster: DevCluster, table: str, spark: Any)
     rows = all_types.table(range(9)).drop_columns("clock")
     bulk = Bulk(cluster, table, 1, rows.schema)
     bulk.work(
-        0, *(parquet(rows.slice(n, 3), write_statistics=all_types.BOUNDED) for n in (0, 3, 6))
+        0,
+        *(
+            parquet(
+                rows.slice(n, 3),
+                write_statistics=all_types.BOUNDED,
+                use_dictionary=all_types.BOUNDED,
+            )
+            for n in (0, 3, 6)
+        ),
     )
     bulk.commit()
 

@@ -9,7 +9,6 @@ from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 from pyiceberg.schema import Schema
 from pyiceberg.transforms import BucketTransform
 
@@ -50,15 +49,16 @@ def test_spark_finds_ranges_of_uuids_and_the_ends_of_fixed_bytes(
     assert spark.table(name).count() == 600
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Spark misreads the dictionary")
 def test_spark_finds_ranges_of_uuids_in_a_file_with_a_dictionary(
-    cluster: DevCluster, table: str, spark: Any
+    cluster: DevCluster, table: str, spark: Any, tmp_path: Path
 ) -> None:
-    """Earlier releases wrote such files, and nodes still take them from workers."""
     rows = pa.table({"id": uuids(HIGH * 50)})
-    bulk = Bulk(cluster, table, 1, rows.schema)
-    bulk.work(0, parquet(rows, store_schema=False, write_statistics=False, use_dictionary=True))
-    bulk.commit()
+    file = parquet(rows, store_schema=False, write_statistics=False, use_dictionary=True)
+    bulk = Bulk(cluster, f"{table}_own", 1, rows.schema)
+    assert "a dictionary of uuid" in bulk.refusal(bulk.upload(0, file))
+
+    (tmp_path / "a.parquet").write_bytes(file)
+    cluster.firth("import", table, str(tmp_path))
 
     low = "10000000-0000-4000-8000-000000000000"
     assert spark.table(f"firth.{table}").where(f"id > '{low}'").count() == 100
@@ -95,6 +95,7 @@ def test_a_stated_partition_is_checked_against_every_row(cluster: DevCluster, ta
         # The least and the greatest value of each row group are in the stated partition.
         for extra, statistics in ([stranger], kind != "uuid"), ([None], False), ([], False):
             options = {"write_statistics": statistics, "row_group_size": len(alike)}
+            options["use_dictionary"] = kind != "uuid"
             chosen = rows.take([*alike, alike[0], *extra, alike[-1]])
             report = bulk.upload(0, parquet(chosen, store_schema=False, **options))
             report["partitions"] = {report["files"][0]: {"shard": shards[0]}}

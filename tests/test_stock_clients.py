@@ -73,6 +73,7 @@ def import_part(cluster: DevCluster, path: str, part: int, rows: pa.Table) -> bo
         file.removeprefix("s3://"),
         filesystem=cluster.filesystem(),
         write_statistics=all_types.BOUNDED,
+        use_dictionary=all_types.BOUNDED,
     )
     status, answer = cluster.request(
         "PUT", f"{path}/parts/{part}", {"attempt": attempt["attempt"], "files": [file]}

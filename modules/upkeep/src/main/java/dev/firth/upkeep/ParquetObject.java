@@ -15,7 +15,6 @@ import dev.firth.rows.parquet.StoredFile;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
-import dev.firth.runtime.MemoryUse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -47,8 +46,13 @@ final class ParquetObject {
    * What a node's open files share.
    *
    * @param footers bounds the memory of their parsed footers
+   * @param positions bounds that of their sets of positions, which take about a byte for each row
    */
-  record Source(Context context, MergeReads reads, PageReads pages, Gate footers) {}
+  record Source(Context context, MergeReads reads, PageReads pages, Gate footers, Gate positions) {
+    Source(Context context, MergeReads reads, PageReads pages, Gate footers) {
+      this(context, reads, pages, footers, new Gate(footers.limit()));
+    }
+  }
 
   /** A row group, and the position in the file of its first row. */
   record Group(RowGroup metadata, int firstRow, int rows) {
@@ -76,10 +80,11 @@ final class ParquetObject {
     this.tail = tail;
     this.footer = Footers.parse(tail, size);
     long leaves = footer.getSchema().stream().skip(1).filter(e -> e.getNum_children() == 0).count();
+    long mostRows = Math.min(Integer.MAX_VALUE, source.pages.maxClaimBytes());
     int row = 0;
     for (RowGroup group : footer.getRow_groups()) {
-      if (group.getNum_rows() > Integer.MAX_VALUE - row) {
-        throw new Misfit("it has over %d rows", Integer.MAX_VALUE);
+      if (group.getNum_rows() > mostRows - row) {
+        throw new Misfit("it has more than the %d rows that this node has room for", mostRows);
       } else if (group.getNum_rows() > 0) {
         if (group.getColumnsSize() != leaves) {
           throw new Misfit("a row group does not have the schema's columns");
@@ -125,9 +130,10 @@ final class ParquetObject {
             (needed > first.length ? tail(source, uri, size, needed) : completedFuture(first))
                 .thenCompose(
                     tail -> loop.background(() -> new ParquetObject(source, uri, size, tail)))
-                .thenCompose(work);
-    return source.footers.run(
-        memory, () -> loop.heap().runWhenRoom(loop, MemoryUse.ERASURES, memory, open));
+                .thenCompose(
+                    file ->
+                        source.pages.withRoom(source.positions, file.rows, () -> work.apply(file)));
+    return source.pages.withRoom(source.footers, memory, open);
   }
 
   private static CompletableFuture<byte[]> tail(Source source, String uri, long size, int length) {

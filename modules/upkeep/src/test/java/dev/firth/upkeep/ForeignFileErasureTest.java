@@ -168,6 +168,15 @@ final class ForeignFileErasureTest {
         .hasMessageContaining("no room to decode");
   }
 
+  @Test
+  void moreRowsThanTheHeapCanNumberAreAnObstacle() throws IOException {
+    Engine engine = withColumn(Types.BooleanType.get());
+    DataFile file = upload(engine, 2000, _ -> true);
+
+    assertThatThrownBy(() -> copies(engine, file, _ -> true, 4000, 1 << 20))
+        .hasMessageContaining("more than the 1000 rows");
+  }
+
   /** The chunk takes several reads, and nearly all its bytes lie in the last tenth of its rows. */
   @Test
   void aRowGroupThatIsLargerThanACopyIsSplit() throws IOException {

@@ -170,6 +170,23 @@ final class FalseStatisticsTest {
         .hasMessageContaining("false list of encodings");
   }
 
+  @Test
+  void aDictionaryOfUuidsIsHiddenByTheImporterAndRefusedByANode() throws IOException {
+    ParquetSample sample =
+        new ParquetSample(
+                folder,
+                "required fixed_len_byte_array(16) v (UUID);",
+                100,
+                writer -> writer.withWriterVersion(WriterVersion.PARQUET_2_0),
+                (row, _) -> row.append("v", "sixteen-letters!"))
+            .patch(footer -> chunk(footer).unsetStatistics());
+
+    assertThat(ParquetSample.checked(sample.imported("v uuid"), "v uuid").recordCount())
+        .isEqualTo(100);
+    assertThatThrownBy(() -> ParquetSample.checked(sample.bytes(), "v uuid"))
+        .hasMessageContaining("use_dictionary");
+  }
+
   private ParquetSample random(String leaf, Random random) throws IOException {
     int rows = random.nextInt(100, 600);
     double nulls = random.nextInt(3) / 3.0;

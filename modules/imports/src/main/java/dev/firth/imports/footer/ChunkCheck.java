@@ -12,6 +12,8 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.PageEncodingStats;
+import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,20 @@ public final class ChunkCheck {
           + " before 1900. In Spark, set spark.sql.parquet.datetimeRebaseModeInWrite=CORRECTED";
     }
     return null;
+  }
+
+  /** Iceberg's reader skips such a row group if its dictionary lacks what a filter looks for. */
+  static boolean statesOnlyDictionary(ColumnMetaData chunk) {
+    return chunk.isSetEncoding_stats()
+        ? chunk.getEncoding_stats().stream().noneMatch(ChunkCheck::bypassesDictionary)
+        : Set.of(Encoding.PLAIN_DICTIONARY, Encoding.RLE, Encoding.BIT_PACKED)
+            .containsAll(chunk.getEncodings());
+  }
+
+  static boolean bypassesDictionary(PageEncodingStats pages) {
+    return pages.getPage_type() != PageType.DICTIONARY_PAGE
+        && pages.getEncoding() != Encoding.PLAIN_DICTIONARY
+        && pages.getEncoding() != Encoding.RLE_DICTIONARY;
   }
 
   /** The list of a chunk's encodings also has those of its levels, which are nearly always RLE. */

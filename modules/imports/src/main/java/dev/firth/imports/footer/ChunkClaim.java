@@ -10,14 +10,10 @@ import dev.firth.imports.pages.ValueRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.types.Type.TypeID;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.PageEncodingStats;
-import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Statistics;
 
 /**
@@ -103,25 +99,11 @@ public final class ChunkClaim implements PageWalk.Visitor {
           leaf.path(), flaw);
     }
     if (pages.dictionaryBytes() > 0
-        && pages.encodings().stream().anyMatch(ChunkClaim::bypassesDictionary)
-        && statesOnlyDictionary()) {
+        && pages.encodings().stream().anyMatch(ChunkCheck::bypassesDictionary)
+        && ChunkCheck.statesOnlyDictionary(chunk)) {
       throw falseFooter("list of encodings");
     }
     return started;
-  }
-
-  /** Iceberg's reader skips such a row group if its dictionary lacks what a filter looks for. */
-  private boolean statesOnlyDictionary() {
-    return chunk.isSetEncoding_stats()
-        ? chunk.getEncoding_stats().stream().noneMatch(ChunkClaim::bypassesDictionary)
-        : Set.of(Encoding.PLAIN_DICTIONARY, Encoding.RLE, Encoding.BIT_PACKED)
-            .containsAll(chunk.getEncodings());
-  }
-
-  private static boolean bypassesDictionary(PageEncodingStats pages) {
-    return pages.getPage_type() != PageType.DICTIONARY_PAGE
-        && pages.getEncoding() != Encoding.PLAIN_DICTIONARY
-        && pages.getEncoding() != Encoding.RLE_DICTIONARY;
   }
 
   @Override

@@ -164,6 +164,14 @@ public final class FileCheck {
               + " Write none (in pyarrow, leave the column out of write_statistics)",
           leaf.path(), leaf.field().type());
     }
+    if (!leaf.repeated()
+        && leaf.field().type() instanceof Types.UUIDType
+        && ChunkCheck.statesOnlyDictionary(chunk)) {
+      throw new Misfit(
+          "column '%s' has a dictionary of uuid values, by which engines would skip rows that they look for."
+              + " Write none (in pyarrow, leave the column out of use_dictionary)",
+          leaf.path());
+    }
   }
 
   private static void checkStreamColumn(String path, ColumnSummary column) {

@@ -30,6 +30,11 @@ record BoundedPages(PageReader pages, ColumnDescriptor column, Consumer<String> 
   /** Writers pad a page's last run or block with values that are not there. */
   private static final long PADDING = 1 << 16;
 
+  /**
+   * Indexes into a dictionary of one value take no bits, so their page's size does not bound them.
+   */
+  private static final long MAX_BITLESS_RUN = 1 << 22;
+
   @Override
   public long getTotalValueCount() {
     return pages.getTotalValueCount();
@@ -109,7 +114,8 @@ record BoundedPages(PageReader pages, ColumnDescriptor column, Consumer<String> 
       long length = Integer.toUnsignedLong(header) / 2;
       boolean packed = (header & 1) == 1;
       if (packed) {
-        require(length * Byte.SIZE, count + PADDING);
+        long room = bits == 0 ? MAX_BITLESS_RUN : (long) in.available() * Byte.SIZE;
+        require(length * Byte.SIZE, Math.min(count, room) + PADDING);
       }
       seen += packed ? length * Byte.SIZE : length;
       long bytes = packed ? length * bits : Math.ceilDiv(bits, Byte.SIZE);

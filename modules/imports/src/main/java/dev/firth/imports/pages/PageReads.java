@@ -76,7 +76,13 @@ public final class PageReads {
         .thenCompose(needed -> needed == 0 ? Futures.done() : decode(walk, from, bytes, needed));
   }
 
-  private <T> CompletableFuture<T> withRoom(
+  /** The most memory that one step of reading a file may take. */
+  public long maxClaimBytes() {
+    return PageWalk.maxDecodingBytes(heapBytes);
+  }
+
+  /** Runs work once both the gate and the heap have room for it. */
+  public <T> CompletableFuture<T> withRoom(
       Gate gate, long bytes, Supplier<CompletableFuture<T>> work) {
     return gate.run(bytes, () -> loop.heap().runWhenRoom(loop, use, bytes, work));
   }

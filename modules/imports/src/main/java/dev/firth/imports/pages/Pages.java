@@ -39,6 +39,19 @@ public record Pages(List<Page> all) {
       };
     }
 
+    /**
+     * Parquet's decoders unpack all of a page's differences, or a whole run of bits, into arrays.
+     */
+    long unpackedBytes() {
+      return switch (encoding()) {
+        case DELTA_BINARY_PACKED, DELTA_LENGTH_BYTE_ARRAY, DELTA_BYTE_ARRAY ->
+            2L * Long.BYTES * values();
+        case null, default ->
+            Integer.BYTES
+                * Math.min(values(), (long) Byte.SIZE * header.getUncompressed_page_size());
+      };
+    }
+
     int values() {
       if (header.isSetData_page_header()) {
         return header.getData_page_header().getNum_values();
@@ -170,11 +183,12 @@ public record Pages(List<Page> all) {
   /** A decoder holds the dictionary, a page and the one before it, each as stored and as plain. */
   public long bytesToDecode() {
     return all.stream()
-        .map(Page::header)
-        .map(page -> (long) page.getCompressed_page_size() + page.getUncompressed_page_size())
-        .sorted(Comparator.reverseOrder())
-        .limit(3)
-        .reduce(0L, Long::sum);
+            .map(Page::header)
+            .map(page -> (long) page.getCompressed_page_size() + page.getUncompressed_page_size())
+            .sorted(Comparator.reverseOrder())
+            .limit(3)
+            .reduce(0L, Long::sum)
+        + all.stream().mapToLong(Page::unpackedBytes).max().orElse(0);
   }
 
   public int start() {

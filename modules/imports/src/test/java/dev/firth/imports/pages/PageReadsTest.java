@@ -23,7 +23,8 @@ import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Many files of a few bytes, each with a page that decodes to much of the heap. */
 final class PageReadsTest {
@@ -34,18 +35,24 @@ final class PageReadsTest {
   private final HeapBudget heap = new HeapBudget(HEAP_BYTES, loop::nowMs);
   private final List<Long> claimed = new ArrayList<>();
 
-  @Test
-  void aPageIsClaimedByItsDecodedSizeBeforeItIsDecoded() throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "PLAIN, 95000000, 1",
+    "DELTA_BINARY_PACKED, 100, 6000000",
+    "RLE_DICTIONARY, 3000000, 24000000"
+  })
+  void aPageIsClaimedByItsDecodedSizeBeforeItIsDecoded(
+      Encoding encoding, int plainBytes, int values) throws IOException {
     ByteArrayOutputStream page = new ByteArrayOutputStream();
     Util.writePageHeader(
-        new PageHeader(PageType.DATA_PAGE, PAGE_BYTES, 0)
-            .setData_page_header(new DataPageHeader(1, Encoding.PLAIN, Encoding.RLE, Encoding.RLE)),
+        new PageHeader(PageType.DATA_PAGE, plainBytes, 0)
+            .setData_page_header(new DataPageHeader(values, encoding, Encoding.RLE, Encoding.RLE)),
         page);
     PageReads reads = new PageReads(withBudget(), MemoryUse.IMPORT_CHECKS, HEAP_BYTES);
 
     loop.await(
         Futures.each(
-            Collections.nCopies(32, new Probe(page.size())),
+            Collections.nCopies(32, new Probe(page.size(), values)),
             probe -> reads.visit((_, _) -> completedFuture(page.toByteArray()), List.of(probe))));
 
     assertThat(claimed)
@@ -67,14 +74,16 @@ final class PageReadsTest {
   /** Notes what all the files hold at the moment when it could decode its page. */
   private final class Probe implements PageWalk.Visitor {
     private final int length;
+    private final int values;
 
-    Probe(int length) {
+    Probe(int length, int values) {
+      this.values = values;
       this.length = length;
     }
 
     @Override
     public ColumnMetaData chunk() {
-      return new ColumnMetaData().setNum_values(1).setTotal_compressed_size(length);
+      return new ColumnMetaData().setNum_values(values).setTotal_compressed_size(length);
     }
 
     @Override
