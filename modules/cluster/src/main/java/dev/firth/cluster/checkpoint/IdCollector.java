@@ -88,8 +88,7 @@ public final class IdCollector {
               MIN_PERIOD_MS,
               () -> {
                 if (owners.tends(Packs.PREFIX)) {
-                  Futures.logFailure(
-                      RetiredLogCleaner.sweep(context.storage(), enroll), "The first sweep");
+                  Futures.logFailure(RetiredLogCleaner.sweep(context, enroll), "The first sweep");
                 }
               });
     }
@@ -110,7 +109,7 @@ public final class IdCollector {
               // heir.
               return collected
                   .exceptionally(_ -> null)
-                  .thenCompose(_ -> RetiredLogCleaner.sweep(context.storage(), enroll))
+                  .thenCompose(_ -> RetiredLogCleaner.sweep(context, enroll))
                   .thenCompose(_ -> collected)
                   .thenRun(() -> dueMs.set(startMs + (pass.unsure ? 0 : waitMs)));
             });

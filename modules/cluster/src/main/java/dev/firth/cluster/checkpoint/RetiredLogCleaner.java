@@ -1,5 +1,6 @@
 package dev.firth.cluster.checkpoint;
 
+import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Segment;
@@ -26,9 +27,11 @@ public final class RetiredLogCleaner {
 
   /**
    * Erases what has landed since its writer was cleared away. Every other writer is enrolled, since
-   * a roster that has gone back may lack it, and its rows would then have no heir.
+   * a roster that has gone back may lack it, and its rows would then have no heir. One that damage
+   * keeps from being taken over may be an {@link AbandonedLog}.
    */
-  static CompletableFuture<Void> sweep(Storage storage, Consumer<Member> enroll) {
+  static CompletableFuture<Void> sweep(Context context, Consumer<Member> enroll) {
+    Storage storage = context.storage();
     return Futures.both(
         DeadLog.segments(storage),
         storage.list(Holdings.PREFIX),
@@ -38,7 +41,12 @@ public final class RetiredLogCleaner {
                   .map(Segment::writer)
                   .distinct()
                   .toList();
-          return Waves.each(writers, Waves.RECORDS, id -> eraseOrEnroll(storage, id, enroll));
+          return Waves.each(
+              writers,
+              Waves.RECORDS,
+              id ->
+                  eraseOrEnroll(storage, id, enroll)
+                      .exceptionallyCompose(new AbandonedLog(context, id)::retireOrFail));
         });
   }
 
@@ -51,7 +59,9 @@ public final class RetiredLogCleaner {
                 return erase(storage, found.value());
               }
               enroll.accept(found.value().member());
-              return Futures.done();
+              return found.value().state() == NodeRecord.State.FROZEN
+                  ? Holdings.read(storage, found.value().progress().holdings()).thenAccept(_ -> {})
+                  : Futures.done();
             });
   }
 }

@@ -10,6 +10,7 @@ import dev.firth.cluster.log.Tail;
 import dev.firth.ids.IdSnapshot;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,11 @@ public record BucketRecord(
         && ids.equals(other.ids)
         && tails.equals(other.tails)
         && buckets == other.buckets;
+  }
+
+  /** The incarnations whose logs may have rows of the bucket that the head lacks. */
+  public Stream<Member> holders() {
+    return Stream.concat(Stream.ofNullable(owner), tails.stream().map(Tail::writer));
   }
 
   public boolean ownedBy(Member member) {

@@ -187,7 +187,7 @@ public final class DeadLog {
                   all.stream().filter(it -> it.key().compareTo(first) >= 0).toList()) {
                 if (!object.key().equals(Segment.key(incarnation, end))) {
                   return completedFuture(OptionalLong.empty());
-                } else if (object.size() == Segment.HEADER_BYTES) {
+                } else if (Segment.isSeal(object)) {
                   return completedFuture(OptionalLong.of(end));
                 }
                 end++;

@@ -66,7 +66,15 @@ public record Segment(boolean seal, List<Part> parts) {
     return object.key().split("/", 3)[1];
   }
 
-  /** Whether this is a segment without rows, which {@link SlowSlots} has put ahead of its log. */
+  public static long slot(Listed object) {
+    return HexFormat.fromHexDigitsToLong(object.key().split("/", 3)[2]);
+  }
+
+  public static boolean isSeal(Listed object) {
+    return object.size() == HEADER_BYTES;
+  }
+
+  /** Whether this is a segment without rows. */
   public static boolean isFiller(Listed object) {
     return object.size() == HEADER_BYTES + SegmentTrailer.END_BYTES;
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.firth.runtime.Crc;
 import dev.firth.store.Blob;
+import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.wire.Basis;
 import dev.firth.wire.TableName;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
  * segment. It is read only when the index is corrupt or the segment is missing, so that only those
  * buckets have to stop.
  */
-final class SegmentTrailer {
+public final class SegmentTrailer {
   /** The trailer ends with its segment's slot, its own length and its checksum. */
   static final int END_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
@@ -64,6 +66,16 @@ final class SegmentTrailer {
    */
   static CompletableFuture<Optional<List<Part>>> read(Storage storage, String key, long slot) {
     return endingAt(storage, key, 0).thenApply(trailer -> decode(slot, trailer));
+  }
+
+  /** Whether a segment has a part of one of these tables, or no sound trailer to tell. */
+  public static CompletableFuture<Boolean> mayName(
+      Storage storage, Listed segment, Set<TableRef> tables) {
+    return read(storage, segment.key(), Segment.slot(segment))
+        .thenApply(
+            parts ->
+                parts.isEmpty()
+                    || parts.get().stream().map(Part::table).anyMatch(tables::contains));
   }
 
   /** As {@link #read}, from the copy in the next segment that is no filler. */

@@ -70,6 +70,11 @@ public record Progress(
 
   /** What is left to say of an incarnation whose log ends at this slot, and is no longer needed. */
   public static Progress retired(long end) {
-    return new Progress(end, end, null, 0, Usage.NONE, false, Map.of(), null, Decisions.NONE);
+    return retired(end, Decisions.NONE);
+  }
+
+  /** For an incarnation that has no verdict, and whose record must go on giving its decisions. */
+  public static Progress retired(long end, Decisions decisions) {
+    return new Progress(end, end, null, 0, Usage.NONE, false, Map.of(), null, decisions);
   }
 }

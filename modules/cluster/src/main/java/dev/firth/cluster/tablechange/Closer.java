@@ -13,7 +13,6 @@ import dev.firth.cluster.directory.Directory;
 import dev.firth.cluster.ingest.Ingest;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Segment;
-import dev.firth.cluster.log.Tail;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.runtime.Futures;
@@ -99,14 +98,7 @@ public final class Closer {
         .thenCompose(
             reads -> {
               List<Member> holders =
-                  reads.stream()
-                      .flatMap(
-                          read ->
-                              Stream.concat(
-                                  Stream.ofNullable(read.record().owner()),
-                                  read.record().tails().stream().map(Tail::writer)))
-                      .distinct()
-                      .toList();
+                  reads.stream().flatMap(read -> read.record().holders()).distinct().toList();
               Inquiry inquiry =
                   new Inquiry(table.name(), holders.stream().map(Member::id).toList());
               Set<String> urls = new TreeSet<>();
@@ -195,10 +187,7 @@ public final class Closer {
                       context
                           .storage()
                           .list(Segment.prefix(owner.id()))
-                          .thenApply(
-                              log ->
-                                  log.stream()
-                                      .anyMatch(slot -> slot.size() == Segment.HEADER_BYTES));
+                          .thenApply(log -> log.stream().anyMatch(Segment::isSeal));
                   case RETIRED -> completedFuture(true);
                 })
         .exceptionallyCompose(
