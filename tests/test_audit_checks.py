@@ -127,6 +127,11 @@ FAULTLESS: dict[str, Event] = {
     "abort": call("abort", 11, {}, 409),
 }
 
+EARLIER_TABLE: dict[str, Event | None] = {
+    "x": Created("t", "old", -4, -3),
+    "y": Dropped("old", -2, -1),
+}
+
 
 def edit(name: str, **fields: Any) -> dict[str, Event | None]:
     return {name: replace(FAULTLESS[name], **fields)}
@@ -276,6 +281,7 @@ PLANTED: list[tuple[str, str, Changes]] = [
     ),
     ("R3", "a version's file was gone within the grace", {"x": Unreadable("u", 1, 2, 21, "")}),
     ("D1", "a dropped table acknowledged a write", {"x": Dropped("u", 5, 5.5)}),
+    ("P5", "offsets have a gap or a repeat", EARLIER_TABLE),
     ("D1", "a dropped table was loaded", {"x": Dropped("u", 18, 19)}),
     ("D1", "a row that was not sent to this table", edit("created", sent=2, answered=2)),
     ("S1", "a wrong token is not refused", edit("try_forbidden", outcome="ack", code="")),

@@ -61,6 +61,12 @@ class Facts:
             if each.outcome == "ack" and len(lives := self.lives_during(each)) == 1:
                 self.acks[lives[0].uuid].append(each)
 
+    def predecessors(self, uuid: str) -> int:
+        """How many tables had this one's name before it."""
+        if not (life := self.lives.get(uuid)):
+            return 0
+        return sum(other.began < life.began for other in self._lives_by_name[life.table])
+
     def lives_during(self, attempt: Try) -> list[Life]:
         lives = self._lives_by_name[self.writes[attempt.tag].table]
         return [x for x in lives if x.began <= attempt.answered and attempt.sent <= x.ended]

@@ -17,6 +17,8 @@ from audit.record import (
 )
 
 MOST_BUCKETS = 1024
+ORIGIN_STEP = 10**10
+"""Each table of a name starts so far above the last, as long as they are small."""
 Masked = tuple[str, frozenset[int]]
 """A data file, and the places in it that delete files hide."""
 
@@ -47,7 +49,8 @@ class History:
         self.came: dict[Row, int] = {}
         self.went: dict[Row, int] = {}
         """For each row, the first version that was read with it, and then without it."""
-        self.ends: dict[int, int] = defaultdict(int)
+        origin = ORIGIN_STEP * facts.predecessors(versions[0].uuid) if versions else 0
+        self.ends: dict[int, int] = defaultdict(lambda: origin)
         """For each bucket, the first offset that no version has held."""
         self.totals = {0: (0, 0)}
         """For each version that was read, its number of rows and the sum of their digests."""
