@@ -85,7 +85,8 @@ final class ImportText {
             why ->
                 "%n%s: %s"
                     .formatted(
-                        part.isInt() ? "Part " + part + " failed" : "Its commit was refused", why))
+                        part.isInt() ? "Part " + part + " failed" : "Its commit was refused",
+                        Output.printable(why)))
         .orElse("");
   }
 }

@@ -15,6 +15,11 @@ final class Output {
   @Option(names = "--json", description = "Print JSON.")
   boolean json;
 
+  /** Text that others have chosen must not reach a terminal with control characters. */
+  static String printable(String text) {
+    return text.replaceAll("\\p{Cc}", " ");
+  }
+
   void print(Object value, Supplier<String> text) {
     command
         .commandLine()

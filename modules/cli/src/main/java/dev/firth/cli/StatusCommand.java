@@ -78,7 +78,6 @@ final class StatusCommand implements Callable<Integer> {
         List.of("FAILING STORE", "SEEN BY", "FOR", "REASON"), rows, rows.size(), row -> row);
   }
 
-  /** Senders choose this text, so it must not reach a terminal with control characters. */
   private static String refusals(ClusterStatus status) {
     return columns(
         List.of("REFUSED WRITES", "TABLE", "CODE", "LATEST", "REASON"),
@@ -91,7 +90,7 @@ final class StatusCommand implements Callable<Integer> {
                     r.code(),
                     Instant.ofEpochMilli(r.atMs()),
                     r.message())
-                .map(cell -> cell.toString().replaceAll("\\p{Cc}", " "))
+                .map(cell -> Output.printable(cell.toString()))
                 .toList());
   }
 
