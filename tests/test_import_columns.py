@@ -51,6 +51,14 @@ def test_folders_give_columns_to_files_of_every_format(
     assert len(cluster.catalog().load_table(table).scan("day = '2027-01-01'").to_arrow()) == 4
 
 
+def test_a_parquet_file_must_agree_with_its_folder(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    save(tmp_path / "depot=north/a", pa.table({"depot": ["north", "east"]}))
+
+    assert "--ignore-folder-columns" in refusal(cluster, "import", table, tmp_path)
+
+
 def test_a_folder_fills_a_column_of_any_plain_type(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
@@ -126,6 +134,7 @@ def test_nanoseconds_are_cut_or_kept(
 
     cluster.firth("import", table, str(tmp_path), "--nanos=long")
     assert cluster.read(table, 1)["t"].to_pylist() == [nanos]
+    assert "give --nanos long" in refusal(cluster, "import", table, tmp_path / "a", "--append")
     cluster.firth("import", f"{table}_cut", str(tmp_path), "--nanos=truncate")
     cut = cluster.read(f"{table}_cut", 1)["t"].cast(pa.list_(pa.int64()))
     assert cut.to_pylist() == [[n // 1000 for n in nanos]]

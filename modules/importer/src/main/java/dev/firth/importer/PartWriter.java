@@ -106,7 +106,7 @@ final class PartWriter implements AutoCloseable {
     Field row = Field.row(spec.schema().columns(), spec);
     slice.notes(row).forEach(readers.notes());
     StandardFile file = new StandardFile(slice, row);
-    if (!file.mayFit(spec) || !copy(file, slice.bytes())) {
+    if (slice.columns().checksRows() || !file.mayFit(spec) || !copy(file, slice.bytes())) {
       convert(slice.bytes(), 2 * slice.bytes(), feed -> readers.readParquet(slice, feed));
     }
   }

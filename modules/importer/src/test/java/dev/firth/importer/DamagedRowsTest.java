@@ -1,6 +1,7 @@
 package dev.firth.importer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -150,5 +151,25 @@ class DamagedRowsTest {
 
   private Sample sample(String content) throws IOException {
     return new Sample(folder, content.getBytes(ISO_8859_1), ReadOptions.NONE);
+  }
+
+  @Test
+  void aBadParquetRowShowsWhatItsValuesMean() throws IOException {
+    String others = "day date, price decimal(30,2), ";
+    byte[] parquet = sample("day,price,n\n,2,\n2024-01-15,1.25,x").rows(others + "n string");
+
+    Sample.Sorted sorted =
+        new Sample(folder, parquet, ReadOptions.NONE).sorted(others + "n long", Long.MAX_VALUE, 1);
+
+    assertThat(sorted.bad()).singleElement().asString().contains("day: 2024-01-15", "price: 1.25");
+  }
+
+  @Test
+  void theByteOrderMarkOfAJoinedFileEntersNoValue() throws IOException {
+    byte[] joined = "\ufeffa,1\n\ufeffb,2\n".getBytes(UTF_8);
+    Sample sample = new Sample(folder, joined, ReadOptions.NONE.with("no_header", true));
+
+    assertThatThrownBy(() -> sample.rows("s string, n long"))
+        .hasMessageContainingAll("line 2", "byte-order mark");
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.input.ObjectStores;
+import dev.firth.importer.schema.Partitioning;
 import dev.firth.importer.schema.TypeText;
 import dev.firth.importer.text.ReadOptions;
 import dev.firth.store.MemoryStore;
@@ -13,6 +14,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,5 +97,14 @@ class LookalikesTest {
 
   private Sample text(String content) throws IOException {
     return new Sample(folder, content.getBytes(UTF_8), ReadOptions.NONE);
+  }
+
+  @Test
+  void partitioningByTheDayOfATextIsRefusedInWords() {
+    Schema schema = new Schema(Types.NestedField.optional(1, "t", Types.StringType.get()));
+
+    assertThatThrownBy(() -> Partitioning.parse(schema, List.of("day(t)")))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("day(t)");
   }
 }

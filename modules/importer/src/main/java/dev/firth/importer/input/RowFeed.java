@@ -34,7 +34,7 @@ public final class RowFeed {
 
   /** A demand of one file on each of its rows. It throws to end the reading. */
   public interface RowCheck {
-    boolean isNeeded();
+    boolean checksRows();
 
     void check(Field row, ByteBuffer encoded);
   }
@@ -89,7 +89,7 @@ public final class RowFeed {
     } finally {
       midRow = false;
     }
-    if (rowCheck != null && rowCheck.isNeeded()) {
+    if (rowCheck != null && rowCheck.checksRows()) {
       rowCheck.check(row(), rows.lastRow());
     }
     count++;
@@ -99,7 +99,7 @@ public final class RowFeed {
   }
 
   public boolean takesColumns() {
-    return drain instanceof ColumnDrain && (rowCheck == null || !rowCheck.isNeeded());
+    return drain instanceof ColumnDrain && (rowCheck == null || !rowCheck.checksRows());
   }
 
   /** Only if it {@link #takesColumns}. */

@@ -25,6 +25,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
+import org.apache.parquet.schema.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,31 @@ final class ParquetValues {
       throw new BadValue(target, "'%s' would be changed as a %s".formatted(number, target.type));
     }
     return value instanceof Double number ? printable(target.kind, number) : value;
+  }
+
+  /** A row for people to read, with a line for each value, as its own type means it. */
+  static String describe(Group group) {
+    StringBuilder text = new StringBuilder();
+    for (int field = 0; field < group.getType().getFieldCount(); field++) {
+      Type type = group.getType().getType(field);
+      for (int i = 0; i < group.getFieldRepetitionCount(field); i++) {
+        text.append(type.getName())
+            .append(
+                type.isPrimitive()
+                    ? ": " + describe(type.asPrimitiveType(), group, field, i) + "\n"
+                    : "\n" + describe(group.getGroup(field, i)).indent(2));
+      }
+    }
+    return text.toString();
+  }
+
+  private static String describe(PrimitiveType type, Group group, int field, int index) {
+    return switch (type.getPrimitiveTypeName()) {
+      case BOOLEAN, FLOAT, DOUBLE -> group.getValueToString(field, index);
+      case INT32 -> type.stringifier().stringify(group.getInteger(field, index));
+      case INT64 -> type.stringifier().stringify(group.getLong(field, index));
+      default -> type.stringifier().stringify(group.getBinary(field, index));
+    };
   }
 
   /** The column gets a number's text, and a large double's shortest text is another integer. */

@@ -1,6 +1,8 @@
 package dev.firth.importer.parquet;
 
 import dev.firth.importer.text.FileColumns;
+import dev.firth.importer.text.ReadOptions;
+import dev.firth.imports.footer.Misfit;
 import dev.firth.imports.standard.LeafTypes;
 import dev.firth.imports.standard.SchemaTree;
 import dev.firth.imports.standard.StandardSchema;
@@ -41,6 +43,14 @@ final class TableColumns implements StandardSchema.Targets {
   @Override
   public Type typeOf(SchemaTree.Leaf leaf) {
     Field field = fields.get(leaf);
+    if (field != null
+        && field.typeId == Type.TypeID.LONG
+        && LeafTypes.isInNanos(leaf.element())
+        && columns.options().nanos() != ReadOptions.Nanos.LONG) {
+      throw new Misfit(
+          "column '%s' is a timestamp, and a long in the table. If that counts nanoseconds, give --nanos long",
+          field.path);
+    }
     return LeafTypes.towards(leaf.element(), field == null ? null : field.type);
   }
 }

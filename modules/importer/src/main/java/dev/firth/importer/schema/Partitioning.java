@@ -6,6 +6,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.exceptions.ValidationException;
 
 /** Partition fields as SQL writes them: {@code region}, {@code day(ts)}, {@code bucket(8, id)}. */
 public final class Partitioning {
@@ -16,8 +17,13 @@ public final class Partitioning {
 
   public static PartitionSpec parse(Schema schema, List<String> fields) {
     PartitionSpec.Builder spec = PartitionSpec.builderFor(schema);
-    fields.forEach(field -> add(spec, field.strip()));
-    return spec.build();
+    try {
+      fields.forEach(field -> add(spec, field.strip()));
+      return spec.build();
+    } catch (ValidationException e) {
+      throw new IllegalArgumentException(
+          "Cannot partition by %s. %s".formatted(String.join(", ", fields), e.getMessage()), e);
+    }
   }
 
   public static List<String> describe(PartitionSpec spec) {

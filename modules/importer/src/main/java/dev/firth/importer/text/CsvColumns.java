@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * is asked about an unusual cell, and is given the whole batch if anything else is amiss.
  */
 final class CsvColumns {
+  /** Its three bytes in UTF-8, the first one lowest. */
+  private static final long BYTE_ORDER_MARK = 0xBFBBEF;
+
   private final RowFeed feed;
   private final @Nullable Field[] columns;
   private final BitSet skipped;
@@ -74,7 +77,7 @@ final class CsvColumns {
     for (int record = 0; record < batch.records(); record++) {
       int cell = batch.firstCell(record);
       int end = batch.firstCell(record + 1);
-      if (end - cell != columns.length || mayBeHeader(end - 1)) {
+      if (end - cell != columns.length || mayBeHeader(end - 1) || startsWithMark(cell)) {
         return false;
       }
       while (batch.length(cell) == 0 || (text[batch.start(cell)] & 0xFF) <= ' ') {
@@ -91,6 +94,11 @@ final class CsvColumns {
     return joined.width() == 1
         ? batch.hasInQuotes('\n') || batch.hasInQuotes('\r')
         : batch.hasInQuotes(joined.delimiter());
+  }
+
+  private boolean startsWithMark(int cell) {
+    return batch.length(cell) >= 3
+        && batch.text().getPrefix(batch.start(cell), 3) == BYTE_ORDER_MARK;
   }
 
   private boolean mayBeHeader(int lastCell) {

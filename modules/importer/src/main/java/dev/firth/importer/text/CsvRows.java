@@ -40,6 +40,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
 
   private final char @Nullable [] nullText;
   private final boolean padded;
+  private final char[] byteOrderMark;
 
   private final boolean mayLackQuoting;
 
@@ -75,6 +76,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   private boolean blank;
   private boolean hasQuotedCell;
   private boolean holed;
+  private boolean startsWithMark;
   private RepeatedHeader header = RepeatedHeader.NEVER;
   private boolean likeHeader;
   private boolean plain;
@@ -108,6 +110,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     this.mark = Arrays.stream(columns).anyMatch(CsvRows::hasFractions) ? markOf(spelling) : '.';
     this.nullText = options.nullText() == null ? null : cellText.spell(options.nullText());
     this.padded = syntax.padded();
+    this.byteOrderMark = cellText.spell("\ufeff");
     this.cellOf = Arrays.stream(row.children).mapToInt(Arrays.asList(columns)::indexOf).toArray();
     this.columnOf = Arrays.stream(columns).mapToInt(Arrays.asList(row.children)::indexOf).toArray();
     int[] used = Arrays.stream(cellOf).filter(cell -> cell >= 0).toArray();
@@ -231,6 +234,8 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
       throw new BadValue(row, "it has %d cell(s), and %d are expected".formatted(cells, width));
     } else if (likeHeader) {
       throw new BadValue(row, CsvHeader.REPEATED);
+    } else if (startsWithMark) {
+      throw new BadValue(row, "it starts with a byte-order mark, as where files were joined");
     } else if (strayCell >= 0) {
       throw new BadValue(
           row,
@@ -285,6 +290,10 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   @Override
   protected void addField(char[] buffer, int offset, int length, boolean inQuotes) {
     int cell = cells++;
+    if (cell == 0) {
+      int end = offset + Math.min(length, byteOrderMark.length);
+      startsWithMark = Arrays.equals(buffer, offset, end, byteOrderMark, 0, byteOrderMark.length);
+    }
     if (inQuotes && (mayLackQuoting || rejected != null)) {
       joinedLines.addQuoted(cell, buffer, offset, offset + length);
     }

@@ -158,7 +158,7 @@ public final class FileColumns implements RowFeed.RowCheck {
   }
 
   @Override
-  public boolean isNeeded() {
+  public boolean checksRows() {
     return !repeated.isEmpty();
   }
 
