@@ -725,6 +725,7 @@ components:
               files: { type: array, items: { type: string } }
               partitions: { type: object, description: "By file and then by partition field, the values that statistics cannot show" }
               expected_rows: { type: integer, format: int64 }
+              uncounted: { type: boolean, description: Needed if neither the report nor its plan has expected_rows }
               schema_id: { type: integer }
               check_pages: { type: boolean, default: true }
               bad_rows: { type: integer, format: int64 }

@@ -50,7 +50,7 @@ def stream(client: firth.Client, index: int, stop: threading.Event) -> int:
 def load(cluster: DevCluster, client: firth.Client, number: int) -> None:
     """An import of a row numbered -1, with an attempt that loses. Every other one is aborted."""
     bulk = client.bulk_import(f"load-{number}")
-    bulk.plan("soak.t1", parts=1)
+    bulk.plan("soak.t1", parts=1, append=True)
     for _ in range(2):
         bulk.write(0, pa.table({"robot": ["history"], "n": [-1]}), cluster.filesystem())
     _ = bulk.abort() if number % 2 else bulk.commit()

@@ -171,7 +171,7 @@ def work(job: Job, night: firth.BulkImport, part: int, hollow: HollowFiles) -> f
                 )
                 handed_in, due = n + 1, time.monotonic() + HAND_IN_S
         written = time.monotonic()
-    assert night.report(attempt, files, check_pages=False)
+    assert night.report(attempt, files, uncounted=True, check_pages=False)
     return written
 
 

@@ -28,7 +28,10 @@ def commit(cluster: DevCluster, name: str, files: list[str]) -> tuple[int, float
     plan = {"table": TABLE, "parts": 1, "inputs": [files], "new_files": True}
     status, answer = cluster.request("PUT", path, plan)
     assert status == 200, answer
-    report = {"attempt": cluster.request("POST", f"{path}/parts/0/attempts")[1]["attempt"]}
+    report = {
+        "attempt": cluster.request("POST", f"{path}/parts/0/attempts")[1]["attempt"],
+        "uncounted": True,
+    }
     assert cluster.request("PUT", f"{path}/parts/0", report | {"files": []})[0] == 200
     began = time.monotonic()
     return cluster.request("POST", f"{path}/commit")[0], time.monotonic() - began

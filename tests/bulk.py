@@ -52,7 +52,7 @@ class Bulk:
         for file, content in zip(files, contents, strict=True):
             with self.store.open_output_stream(file.removeprefix("s3://")) as out:
                 out.write(content)
-        return {"attempt": attempt["attempt"], "files": files}
+        return {"attempt": attempt["attempt"], "files": files, "uncounted": True}
 
     def work(self, part: int, *contents: bytes, **more: Any) -> None:
         assert self.must("PUT", f"/parts/{part}", self.upload(part, *contents) | more)["accepted"]

@@ -429,7 +429,7 @@ class Flood:
         rows = pa.table(inputs.arrow_batch(SHAPES["one-value"](0, 28_000_000)))
         store = self.cluster.filesystem()
         pq.write_table(rows, file.removeprefix("s3://"), filesystem=store, compression="zstd")
-        report = {"attempt": attempt["attempt"], "files": [file]}
+        report = {"attempt": attempt["attempt"], "files": [file], "uncounted": True}
         return self._request("PUT", f"{path}/parts/0", json.dumps(report))
 
     def _post_bad(self, form: str, column: str, count: int) -> str:

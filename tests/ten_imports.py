@@ -53,7 +53,7 @@ def ten_imports(cluster: DevCluster, table: str, waves: int) -> TenImports:
             watcher.result()
 
     def load(number: int) -> None:
-        bulk = Bulk(cluster, table, 4)
+        bulk = Bulk(cluster, table, 4, append=True)
         for part in range(4):
             n = -1 - 4 * number - part
             bulk.work(part, parquet(pa.table({"robot": ["history"], "n": [n]})))

@@ -42,7 +42,7 @@ def test_a_repeated_write_leaves_the_first_ones_files(
         assert job.write(attempt, rows(1, 2), store)
         yield rows(3, 4, 5)
 
-    during = job.write(attempt, overtaken(), store)
+    during = job.write(attempt, overtaken(), store, uncounted=True)
     job.commit()
     after = job.write(attempt, rows(6), store)
 
@@ -63,12 +63,12 @@ def test_what_a_failed_write_left_of_an_iterator_is_refused(
     }[kind]
     down = mock.Mock(**{"open_output_stream.side_effect": OSError("the store is down")})
     with pytest.raises(OSError, match="is down"):
-        job.write(0, data, down)
+        job.write(0, data, down, uncounted=True)
 
     with pytest.raises(firth.FirthError, match="Give a new one"):
-        job.write(0, data, cluster.filesystem())
+        job.write(0, data, cluster.filesystem(), uncounted=True)
 
-    assert job.write(0, iter(pieces), cluster.filesystem())
+    assert job.write(0, iter(pieces), cluster.filesystem(), uncounted=True)
     assert committed(cluster, table, job) == [1, 2]
 
 
@@ -95,11 +95,11 @@ def test_the_rest_of_a_source_is_refused_in_any_wrapping(
     for wrap in (lambda source: source, lambda source: (piece for piece in source)):
         cursor = Cursor(*values)
         with pytest.raises(TimeoutError):
-            job.write(0, failing(cursor), store)
+            job.write(0, failing(cursor), store, uncounted=True)
         with pytest.raises(firth.FirthError, match="partly used up"):
-            job.write(0, wrap(cursor), store)
+            job.write(0, wrap(cursor), store, uncounted=True)
 
-    assert job.write(0, Cursor(*values), store)
+    assert job.write(0, Cursor(*values), store, uncounted=True)
     assert committed(cluster, table, job) == list(values)
 
 
@@ -108,14 +108,14 @@ def test_a_source_that_another_import_used_up_is_refused(
     cluster: DevCluster, table: str, job: Any, kind: str
 ) -> None:
     source = Cursor(1, 2) if kind == "cursor" else rows(1, 2).to_reader()
-    job.write(0, source, cluster.filesystem())
+    job.write(0, source, cluster.filesystem(), uncounted=True)
     job.abort()
     with firth.Client(cluster.url) as client:
         again = client.bulk_import(str(uuid.uuid4()))
         again.plan(table, 1, SCHEMA)
 
         with pytest.raises(firth.FirthError, match=r"used up|Give a new one"):
-            again.write(0, source, cluster.filesystem())
+            again.write(0, source, cluster.filesystem(), uncounted=True)
 
 
 def test_the_rest_of_a_source_is_not_taken_as_a_list(cluster: DevCluster, job: Any) -> None:
@@ -126,11 +126,21 @@ def test_the_rest_of_a_source_is_not_taken_as_a_list(cluster: DevCluster, job: A
         raise TimeoutError
 
     with pytest.raises(TimeoutError):
-        job.write(0, failing(), cluster.filesystem())
+        job.write(0, failing(), cluster.filesystem(), uncounted=True)
     with pytest.raises(firth.FirthError, match="partly used up"):
         job.write(0, list(cursor), cluster.filesystem())
 
     assert job.status().missing == [0]
+
+
+def test_a_source_that_could_end_early_needs_a_count(cluster: DevCluster, job: Any) -> None:
+    source = iter([rows(1)])
+    with pytest.raises(firth.FirthError, match="Give expected_rows"):
+        job.write(0, source, cluster.filesystem())
+    with pytest.raises(firth.FirthError, match="expected_rows"):
+        job.report(job.attempt(0), [])
+
+    assert job.write(0, source, cluster.filesystem(), expected_rows=1)
 
 
 def test_a_spark_task_must_show_that_its_input_was_whole(

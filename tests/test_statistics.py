@@ -37,7 +37,7 @@ def test_spark_finds_ranges_of_uuids_and_the_ends_of_fixed_bytes(
             cluster.read(table, 200 * number + 100)
             pq.write_table(rows, tmp_path / f"{number}.parquet")
             job = client.bulk_import(str(uuid.uuid4()))
-            job.plan(table, 1)
+            job.plan(table, 1, append=True)
             job.write(0, rows, cluster.filesystem())
             job.commit()
     cluster.firth("import", table, str(tmp_path))

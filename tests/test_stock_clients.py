@@ -76,7 +76,9 @@ def import_part(cluster: DevCluster, path: str, part: int, rows: pa.Table) -> bo
         use_dictionary=all_types.BOUNDED,
     )
     status, answer = cluster.request(
-        "PUT", f"{path}/parts/{part}", {"attempt": attempt["attempt"], "files": [file]}
+        "PUT",
+        f"{path}/parts/{part}",
+        {"attempt": attempt["attempt"], "files": [file], "uncounted": True},
     )
     assert status == 200, answer
     return bool(answer["accepted"])

@@ -65,6 +65,8 @@ class Importer:
             body["schema"] = ICEBERG_SCHEMA
             if self._plan.partitioned:
                 body["partition_spec"] = BY_N
+        else:
+            body["append"] = True
         return self._call("plan", "PUT", "", body)
 
     def _close(self, verb: ImportVerb) -> None:
@@ -85,7 +87,7 @@ class Importer:
         files = [f"{attempt['location']}/{half}.parquet" for half in range(2)]
         for half, file in enumerate(files):
             self._upload(pa.Table.from_pylist(values[half::2], REQUIRED_ARROW_SCHEMA), file)
-        return part, tag, {"attempt": attempt["attempt"], "files": files}
+        return part, tag, {"attempt": attempt["attempt"], "files": files, "uncounted": True}
 
     def _report_bad_files(self) -> None:
         """Each report has a sound file and one that docs/importing.md says is refused."""

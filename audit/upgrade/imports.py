@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 
 from audit.upgrade.cluster import BUCKET, PREFIX, Cluster
 from audit.upgrade.ledger import Import
-from audit.upgrade.releases import Release
+from audit.upgrade.releases import CURRENT, Release
 from audit.upgrade.tables import EVENTS
 
 _SCHEMA = {
@@ -35,6 +35,8 @@ def begin(cluster: Cluster, release: Release, table: str, name: str, by_command:
         cluster.firth(release, "import", "plan", table, str(inputs), f"--id={name}", "--parts=2")
     else:
         plan = {"table": table, "parts": 2} | ({} if table == EVENTS.name else {"schema": _SCHEMA})
+        if release is CURRENT:
+            plan["append"] = True
         cluster.call("PUT", f"/api/imports/{name}", plan)
     _work(cluster, release, job, 0)
     return job
@@ -60,4 +62,4 @@ def _work(cluster: Cluster, release: Release, job: Import, part: int) -> None:
     file = attempt["location"] + "/rows.parquet"
     pq.write_table(pa.Table.from_pylist(job.rows[part]), data)
     cluster.put(file.removeprefix(f"s3://{BUCKET}/{PREFIX}"), data.getvalue())
-    cluster.call("PUT", path, {"attempt": attempt["attempt"], "files": [file]})
+    cluster.call("PUT", path, {"attempt": attempt["attempt"], "files": [file], "uncounted": True})

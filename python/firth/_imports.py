@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 from firth._casts import fit
 from firth._catalog import table_path
 from firth._cluster import Cluster, segment
-from firth._errors import FirthError
+from firth._errors import FirthError, invalid
 from firth._frames import ArrowStream
 from firth._renames import Renames
 from firth._schemas import to_arrow, to_iceberg
@@ -160,6 +160,7 @@ class BulkImport:
         filesystem: pyarrow.fs.FileSystem | None = None,
         *,
         expected_rows: int | None = None,
+        uncounted: bool = False,
         bad_rows: Sequence[BadRow] = (),
     ) -> bool:
         """Writes all of a part's rows to the store as Parquet, and does what `report` does.
@@ -168,6 +169,8 @@ class BulkImport:
         filesystem, the store is reached with the standard AWS credential chain. False means that
         the part has been won by another call, and nothing of this one is imported. `bad_rows` is
         read after `data`, so a generator may add to the list as it goes.
+
+        Data that is not in memory could end early, so it needs a count of rows as a report does.
         """
         attempt = self.attempt(attempt) if isinstance(attempt, int) else attempt
         status = self._call("GET", "")
@@ -177,6 +180,12 @@ class BulkImport:
             raise FirthError("conflict", f"Import {status['id']} has been aborted")
         # The folder above an attempt's is its part's, whatever the cluster and the client.
         source = Source(data, attempt.location.rsplit("/", 1)[0], expected_rows is not None)
+        uncounted = uncounted or source.in_memory
+        if not uncounted and expected_rows is None and status.get("expected_rows") is None:
+            raise invalid(
+                "A source that ends early would pass for the whole part. Give expected_rows,"
+                " or uncounted=True if this one raises an error whenever it is cut short"
+            )
         schema = to_arrow(status["schema"], ids=True)
         renames = Renames(lambda: self._schemas(status["table"]))
         store = filesystem or self._store()
@@ -192,7 +201,12 @@ class BulkImport:
                 lambda file: self.hand_in(attempt, [file], check_pages=False, wait=False),
             )
             won = self.report(
-                attempt, files, expected_rows=expected_rows, check_pages=False, bad_rows=bad_rows
+                attempt,
+                files,
+                expected_rows=expected_rows,
+                uncounted=uncounted,
+                check_pages=False,
+                bad_rows=bad_rows,
             )
         except BaseException as error:
             # An earlier call with this attempt may have won meanwhile.
@@ -213,6 +227,7 @@ class BulkImport:
         files: Sequence[str],
         *,
         expected_rows: int | None = None,
+        uncounted: bool = False,
         check_pages: bool = True,
         bad_rows: Sequence[BadRow] = (),
     ) -> bool:
@@ -220,6 +235,7 @@ class BulkImport:
 
         With `expected_rows`, files that have any other number are refused, and the part stays
         missing. Take it from the source, so that an input which ends early cannot pass for whole.
+        It is needed unless the plan has a count, or `uncounted` vouches that the part is whole.
         Without `check_pages`, you vouch that the pages are sound and their statistics true.
         It waits for as long as nodes are at work on the files.
 
@@ -237,6 +253,7 @@ class BulkImport:
             "attempt": attempt.id,
             "files": list(files),
             "expected_rows": expected_rows,
+            "uncounted": uncounted,
             "check_pages": check_pages,
             "input_checksum": attempt.input_checksum,
             "bad_rows": len(bad_rows),

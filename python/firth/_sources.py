@@ -32,11 +32,11 @@ class Source:
     def __init__(self, data: Any, part: str, counted: bool) -> None:
         self._data = data
         self._part = part
-        self._in_memory = all(
+        self.in_memory = all(
             hasattr(piece, "shape") for piece in (data if isinstance(data, Sequence) else [data])
         )
         self._checked = not counted
-        self._used = not self._in_memory and id(data) in _used
+        self._used = not self.in_memory and id(data) in _used
         self._iterator = isinstance(data, Iterator | pa.RecordBatchReader)
         if self._iterator:
             _require_unused(data)
@@ -54,13 +54,13 @@ class Source:
             _note_use(self._data)
         for table in _tables(self._data, target):
             if len(table) and not reading.rows:
-                if not self._in_memory:
+                if not self.in_memory:
                     _note_use(self._data)
                 reading.first_row = _first_row(table)
                 self._require(earlier.first_row in (None, reading.first_row))
             reading.rows += len(table)
             # A frame or a list loses nothing by being read, but may be the rest of what does.
-            if reading.rows > earlier.rows and not self._in_memory:
+            if reading.rows > earlier.rows and not self.in_memory:
                 _unfinished[self._part] = reading
             yield table
         self._require(reading.rows >= max(earlier.rows, 1 if self._used else 0))

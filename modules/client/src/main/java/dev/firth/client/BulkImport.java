@@ -134,7 +134,8 @@ public final class BulkImport {
 
   /**
    * Reports the Parquet files, by URI, that hold all of a part's rows. It waits for as long as
-   * nodes are at work on them.
+   * nodes are at work on them. Unless the plan has a count of rows, give a {@link PartReport} with
+   * one.
    *
    * @return false if another attempt has won the part. Nothing need be cleaned up.
    */

@@ -34,6 +34,13 @@ public final class PartReport {
     return with("expected_rows", rows);
   }
 
+  /**
+   * Does without a count of rows, for a worker that knows in another way that its part is whole.
+   */
+  public PartReport uncounted() {
+    return with("uncounted", true);
+  }
+
   /** Says which of the table's schemas the files' field IDs are of, if not the current one. */
   public PartReport withSchemaId(int schemaId) {
     return with("schema_id", schemaId);

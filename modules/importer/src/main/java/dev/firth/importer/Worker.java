@@ -158,7 +158,8 @@ public final class Worker {
       if (!aside.isEmpty()) {
         bulk.setAside(attempt, aside);
       }
-      report(attempt, HandIns.reportOf(files, spec).withBadRows(aside.size()));
+      // Each input was read to the size that the plan pins, so none can have ended early.
+      report(attempt, HandIns.reportOf(files, spec).withBadRows(aside.size()).uncounted());
     } catch (FirthException e) {
       // Others may have finished the whole import meanwhile, and its inputs may be gone.
       if (e.code() != ErrorCode.CONFLICT || bulk.status().state() != ImportStatus.State.COMMITTED) {

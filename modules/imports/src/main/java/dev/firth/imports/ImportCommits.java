@@ -134,9 +134,13 @@ final class ImportCommits {
   private static Into into(Standing open, boolean silent) {
     Plan plan = open.plan();
     if (silent) {
-      return plan.strictAppend() && !plan.request().newFiles()
-          ? Into.CREATED_TABLE
-          : Into.ANY_TABLE;
+      if (!plan.strictAppend() || plan.request().newFiles()) {
+        return Into.ANY_TABLE;
+      }
+      // Without either, nothing tells a rerun from a new load.
+      return plan.safeDefaults() && plan.inputs() == null && plan.request().fingerprint() == null
+          ? Into.UNLOADED_TABLE
+          : Into.CREATED_TABLE;
     }
     boolean streams = StreamRules.buckets(requireNonNull(open.table()).properties()) > 0;
     return plan.strictAppend() || !streams ? Into.UNLOADED_TABLE : Into.CREATED_TABLE;

@@ -15,6 +15,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a plan's inputs a page at a time, and notes where each part's value is. */
 final class InputScan {
@@ -25,15 +26,18 @@ final class InputScan {
 
   private final int parts;
   private final boolean mustNameFiles;
+  private final boolean reliesOnInputs;
   private final MessageDigest whole = md5();
   private final List<Page> pages = new ArrayList<>();
   private final List<Integer> commas = new ArrayList<>(List.of(0));
   private final List<Integer> checksums = new ArrayList<>();
   private int files;
+  private @Nullable JsonNode otherText;
 
   InputScan(PlanRequest request) {
     this.parts = request.parts();
     this.mustNameFiles = request.mustNameFiles();
+    this.reliesOnInputs = request.reliesOnInputs();
   }
 
   /** Takes the next page, which is an array of one value or more as {@link Json} writes it. */
@@ -91,13 +95,14 @@ final class InputScan {
     if (files > MAX_FILES) {
       throw tooLarge("name " + MAX_FILES + " files");
     }
-    if (mustNameFiles && SourceFile.firstOtherText(page).orElse(null) instanceof JsonNode other) {
-      throw files == 0
-          ? namesNoFiles()
-          : new FirthException(
-              ErrorCode.INVALID,
-              "With 'new_files', the table must remember each input, but %s is neither a URI nor an absolute path"
-                  .formatted(other));
+    if (reliesOnInputs && otherText == null) {
+      otherText = SourceFile.firstOtherText(page).orElse(null);
+    }
+    if (otherText != null && files > 0) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "The table must remember each input, but %s is neither a URI nor an absolute path. If it names no file, put it in an object"
+              .formatted(otherText));
     }
   }
 

@@ -80,7 +80,7 @@ final class Lifecycle {
       @Nullable PinnedInputs pinned,
       boolean ownsNamespace) {
     Plan wanted =
-        new Plan(Versioned.FORMAT, id, loop.nonce(), loop.wallMs(), request, pinned, true);
+        new Plan(Versioned.FORMAT, id, loop.nonce(), loop.wallMs(), request, pinned, true, true);
     // The head is read first: a table that this very import has made then comes with its plan.
     return tables
         .read(request.tableName())

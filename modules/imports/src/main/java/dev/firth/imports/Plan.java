@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param nonce also names the import's folder
  * @param strictAppend false in the plans of releases up to 0.3.0, which keep the meaning that they
  *     had: saying nothing admits any table, and {@code append: false} admits a streaming one
+ * @param safeDefaults false up to 0.4.0, whose reports need no count of rows, and whose plans
+ *     without inputs may add to a table that has been loaded
  */
 record Plan(
     int format,
@@ -25,7 +27,8 @@ record Plan(
     long createdMs,
     PlanRequest request,
     @Nullable PinnedInputs inputs,
-    boolean strictAppend)
+    boolean strictAppend,
+    boolean safeDefaults)
     implements Versioned {
 
   /**
@@ -64,7 +67,8 @@ record Plan(
 
   /** Enough to find and show where the import stands, and small whatever was planned. */
   Plan brief() {
-    return new Plan(format, id, nonce, createdMs, request.brief(), null, strictAppend);
+    return new Plan(
+        format, id, nonce, createdMs, request.brief(), null, strictAppend, safeDefaults);
   }
 
   boolean visibleTo(Access access) {

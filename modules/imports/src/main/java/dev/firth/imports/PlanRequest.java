@@ -98,6 +98,11 @@ record PlanRequest(
     return newFiles && fingerprint == null;
   }
 
+  /** Whether only its inputs keep its rows from being added twice. */
+  boolean reliesOnInputs() {
+    return !requireNonNullElse(append, false) && replace == null && fingerprint == null;
+  }
+
   TableName tableName() {
     return TableName.parse(table);
   }

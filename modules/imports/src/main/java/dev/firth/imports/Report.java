@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     it
  * @param badRows how many rows the attempt has set aside
  * @param inputChecksum as the attempt's answer gave it; null for the plan's own input
+ * @param uncounted whether the worker vouches that the part is whole, in place of a count
  */
 record Report(
     String attempt,
@@ -34,7 +35,8 @@ record Report(
     @Nullable Integer schemaId,
     @Nullable Boolean checkPages,
     long badRows,
-    @Nullable Integer inputChecksum) {
+    @Nullable Integer inputChecksum,
+    boolean uncounted) {
   static final int MAX_FILES = 10_000;
 
   private static final Pattern ATTEMPT = Pattern.compile("[0-9a-f]{16}");
@@ -50,6 +52,7 @@ record Report(
     partitions = requireNonNullElse(partitions, Map.of());
   }
 
+  /** A report that does without a count unless it has one. */
   Report(
       String attempt,
       List<String> files,
@@ -57,7 +60,16 @@ record Report(
       @Nullable Long expectedRows,
       @Nullable Integer schemaId,
       @Nullable Boolean checkPages) {
-    this(attempt, files, partitions, expectedRows, schemaId, checkPages, 0, null);
+    this(
+        attempt,
+        files,
+        partitions,
+        expectedRows,
+        schemaId,
+        checkPages,
+        0,
+        null,
+        expectedRows == null);
   }
 
   static void checkAttempt(String attempt) {
@@ -97,6 +109,15 @@ record Report(
       if (!seen.contains(file)) {
         throw new Misfit("it is under 'partitions', but not among 'files'").of(file);
       }
+    }
+  }
+
+  /** A source can end early without an error, so only a count shows that a part is whole. */
+  void requireCount(PlanRequest plan) {
+    if (expectedRows == null && plan.expectedRows() == null && !uncounted) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "A report needs 'expected_rows', counted at the source, unless its plan has that. If you know in another way that the part is whole, give 'uncounted'");
     }
   }
 

@@ -124,10 +124,14 @@ final class Reports {
               return records.part(plan, part);
             })
         .thenCompose(
-            first ->
-                first.isPresent()
-                    ? completedFuture(answer.apply(first))
-                    : await(now, part, key, patience, answer));
+            first -> {
+              if (first.isPresent()) {
+                return completedFuture(answer.apply(first));
+              } else if (key.whole() && plan.safeDefaults()) {
+                key.report().requireCount(plan.request());
+              }
+              return await(now, part, key, patience, answer);
+            });
   }
 
   /** A caller that will ask again is not refused by a node that is full. It just waits its time. */

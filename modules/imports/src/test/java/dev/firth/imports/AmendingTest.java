@@ -98,7 +98,8 @@ class AmendingTest {
   }
 
   private void report(JsonNode attempt, int badRows) {
-    ObjectNode report = attempt.<ObjectNode>deepCopy().retain("attempt", "input_checksum");
+    ObjectNode report =
+        attempt.<ObjectNode>deepCopy().retain("attempt", "input_checksum").put("uncounted", true);
     report.put("bad_rows", badRows).putArray("files");
     node.ask("PUT night/parts/1", report);
   }

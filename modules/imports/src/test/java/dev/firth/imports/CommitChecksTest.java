@@ -3,7 +3,6 @@ package dev.firth.imports;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -39,7 +38,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What may happen to a table, a file or a record between an import's plan and its commit. */
 class CommitChecksTest {
@@ -399,13 +397,11 @@ class CommitChecksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A report needs no expected_rows, and nothing else tells a part's length",
-      withExceptions = AssertionError.class)
   void aPartThatIsCutShortDoesNotWinByLeavingOutItsCount() {
     node.ask("PUT night", PLAN);
     ObjectNode cutShort = upload("night", 0, 2);
-    var _ = catchThrowable(() -> node.ask("PUT night/parts/0", cutShort));
+    cutShort.remove("uncounted");
+    refused(() -> node.ask("PUT night/parts/0", cutShort), "expected_rows");
 
     assertThat(node.ask("GET night").path("missing")).hasSize(1);
   }
@@ -450,7 +446,7 @@ class CommitChecksTest {
     String uri = attempt.path("location").asText() + "/0.parquet";
     store.put(uri.substring(store.root().length()), parquet(rows, "7")).join();
     return Json.MAPPER.valueToTree(
-        Map.of("attempt", attempt.path("attempt"), "files", List.of(uri)));
+        Map.of("attempt", attempt.path("attempt"), "files", List.of(uri), "uncounted", true));
   }
 
   private static ByteBuf parquet(int count, String n) {

@@ -79,7 +79,8 @@ final class Jobs {
           .join();
     }
     through.ask(
-        "PUT " + id + "/parts/" + part, Map.of("attempt", attempt.path("attempt"), "files", files));
+        "PUT " + id + "/parts/" + part,
+        Map.of("attempt", attempt.path("attempt"), "files", files, "expected_rows", days.length));
   }
 
   /** The summary of the current version. */

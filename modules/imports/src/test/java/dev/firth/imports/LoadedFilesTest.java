@@ -136,6 +136,42 @@ class LoadedFilesTest {
   }
 
   @Test
+  void noPlanThatReliesOnItsInputsMayMixInARelativePath() {
+    jobs.create("");
+
+    refused(() -> jobs.load("a", "'inputs': [['/a', 'in/b']]", "mon"), "in/b");
+    jobs.load("b", "'inputs': [['/a', 'in/b']], 'append': true", "mon");
+  }
+
+  @Test
+  void aPlanThatNamesNothingIsRepeatedOnlyOnRequest() {
+    jobs.create(STREAMS);
+    jobs.load("first", "", "mon");
+
+    refused(() -> jobs.load("again", "", "mon"), "append");
+    node.ask("POST again/commit?append=true");
+
+    assertThat(jobs.rows()).isEqualTo(2);
+  }
+
+  @Test
+  void aPlanOfAnEarlierReleaseKeepsItsDefaults() {
+    jobs.create(STREAMS);
+    jobs.load("first", "", "mon");
+    node.ask("PUT old", json("{'table': 'fleet.history', 'parts': 1}"));
+    String key = "imports/plans/old";
+    ObjectNode plan = Json.read(jobs.store.get(key).join().orElseThrow().bytes(), ObjectNode.class);
+    plan.remove(List.of(Checksums.JSON_FIELD, "safe_defaults"));
+    jobs.store.put(key, Unpooled.wrappedBuffer(Json.write(plan))).join();
+    TestNode upgraded = new TestNode(jobs.loop, jobs.store);
+
+    JsonNode attempt = upgraded.ask("POST old/parts/0/attempts").path("attempt");
+    upgraded.ask("PUT old/parts/0", Map.of("attempt", attempt, "files", List.of()));
+
+    assertThat(upgraded.ask("POST old/commit").path("state").asText()).isEqualTo("committed");
+  }
+
+  @Test
   void anExplicitFalseGuardsAStreamingTable() {
     jobs.create(STREAMS);
     jobs.load("first", "'append': false", "mon");

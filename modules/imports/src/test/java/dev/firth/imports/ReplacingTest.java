@@ -25,7 +25,7 @@ class ReplacingTest {
   void theTablesRowsAndItsRecordOfFilesAreReplacedInOneVersion() {
     jobs.create("");
     jobs.load("first", "'inputs': [['/a', '/b']]", "mon", "tue");
-    jobs.load("second", "", "wed");
+    jobs.load("second", "'append': true", "wed");
 
     JsonNode done = jobs.load("night", TABLE + ", 'inputs': ['/b']", "thu");
 
@@ -68,7 +68,7 @@ class ReplacingTest {
   void onlyThePartitionsWithNewRowsAreReplaced() {
     jobs.create(BY_DAY);
     jobs.load("first", "", "a", "b", "b", "c", "e");
-    jobs.load("second", "", "x", "y");
+    jobs.load("second", "'append': true", "x", "y");
 
     JsonNode done = jobs.load("night", PARTITIONS, "b", "d", "e");
 
@@ -87,7 +87,7 @@ class ReplacingTest {
       jobs.load("first", "", "a");
     }
     jobs.prepare("night", "'replace': '" + what + "'", "a");
-    jobs.prepare("other", "", "a", "a");
+    jobs.prepare("other", "'append': true", "a", "a");
     CompletableFuture<Void> pause = node.store.holdWrites("catalog/");
     CompletableFuture<JsonNode> slow = node.start("POST night/commit", "");
     jobs.loop.advance(5_000);

@@ -152,7 +152,8 @@ final class LoneNode {
     String uri = attempt.path("location").asText() + "/0.parquet";
     store.put(key(uri), file.bytes()).join();
     file.bytes().release();
-    String report = "{'attempt': " + attempt.path("attempt") + ", 'files': ['" + uri + "']}";
+    String report =
+        "{'attempt': " + attempt.path("attempt") + ", 'files': ['" + uri + "'], 'uncounted': true}";
     return imports("PUT " + path, report).path("accepted").asBoolean();
   }
 

@@ -10,6 +10,7 @@ import dev.firth.client.ClientSettings;
 import dev.firth.client.FirthClient;
 import dev.firth.client.ImportPlan;
 import dev.firth.client.ImportStatus;
+import dev.firth.client.PartReport;
 import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
 import dev.firth.client.Trust;
@@ -73,7 +74,10 @@ class JavaClientTest {
     BulkImport bulk = client.bulkImport(id);
     ImportPlan plan =
         ImportPlan.into("t.shards", parts).withNewFiles().withFingerprint(fingerprint);
-    bulk.plan(plan).missing().forEach(part -> bulk.report(bulk.attempt(part), List.of()));
+    bulk.plan(plan)
+        .missing()
+        .forEach(
+            part -> bulk.report(bulk.attempt(part), PartReport.of(List.of()).withExpectedRows(0)));
     assertThat(bulk.commit().state()).isEqualTo(ImportStatus.State.COMMITTED);
   }
 

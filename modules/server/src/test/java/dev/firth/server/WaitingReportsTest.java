@@ -35,7 +35,8 @@ class WaitingReportsTest {
       // Once parsed, this is more than one import's share of the room for bodies.
       List<String> files =
           IntStream.range(0, 10_000).mapToObj(n -> folder + "/" + n + "x".repeat(100)).toList();
-      byte[] body = Json.write(Map.of("attempt", attempt.path("attempt"), "files", files));
+      byte[] body =
+          Json.write(Map.of("attempt", attempt.path("attempt"), "files", files, "uncounted", true));
       var report = new FutureTask<Reply>(() -> cluster.send(0, "PUT", NIGHT + "/parts/0", body));
       Thread.startVirtualThread(report);
       reached.get();

@@ -109,7 +109,7 @@ public final class Planner {
     ImportStatus status =
         calls.plan(
             load.table().streams()
-                ? ImportPlan.into(table, parts())
+                ? ImportPlan.into(table, parts()).withAppend()
                 : ImportPlan.creating(
                     table, parts(), SchemaParser.toJson(load.table().shape().schema())));
     meeting.post(signal, new Go(status.schema()));

@@ -122,7 +122,8 @@ public final class Workers {
               count -> write(load, schema, calls.attempt(part), count));
       List<Boolean> accepted =
           Parallel.map(
-              attempts, a -> calls.report(a.attempt, PartReport.of(a.files).withoutPageCheck()));
+              attempts,
+              a -> calls.report(a.attempt, PartReport.of(a.files).withoutPageCheck().uncounted()));
       if (Collections.frequency(accepted, true) != 1) {
         violations.add(
             Breach.SPLIT_IMPORT, load.table(), "part " + part + " was accepted " + accepted);

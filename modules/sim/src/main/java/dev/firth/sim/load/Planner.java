@@ -41,8 +41,8 @@ public final class Planner {
   }
 
   public static String plan(TableName table, int parts, boolean creates) {
-    return "{\"table\": \"%s\", \"parts\": %d, \"schema\": %s}"
-        .formatted(table, parts, creates ? Rows.SCHEMA : "null");
+    return "{\"table\": \"%s\", \"parts\": %d, %s}"
+        .formatted(table, parts, creates ? "\"schema\": " + Rows.SCHEMA : "\"append\": true");
   }
 
   public boolean over() {

@@ -81,6 +81,7 @@ public final class Worker {
     }
     Map<String, Object> report = new TreeMap<>(Map.of("files", uris));
     report.put("attempt", attempt.path("attempt").asText());
+    report.put("uncounted", true);
     Futures.on(
         Futures.each(puts, put -> put),
         _ -> written.accept(new String(Json.write(report), StandardCharsets.UTF_8)),
