@@ -1,6 +1,7 @@
 """The same command, night after night: new files, and replacing a table or its partitions."""
 
 import json
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -143,6 +144,22 @@ def test_a_plan_that_was_never_opened_does_not_stop_the_next_night(
     arrive(tmp_path, 1)
 
     cluster.firth("import", table, str(tmp_path), "--new-files")
+
+    assert numbers(cluster, table) == [0, 1]
+
+
+def test_a_moved_file_is_not_taken_for_new_but_its_lookalike_is(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    nightly = "import", table, str(tmp_path), "--new-files"
+    arrive(tmp_path, 0)
+    cluster.firth(*nightly)
+    moved = (tmp_path / "0.csv").rename(tmp_path / "done.csv")
+    arrive(tmp_path, 1)
+    shutil.copystat(moved, tmp_path / "1.csv")
+
+    assert "done.csv" in refusal(cluster, *nightly)
+    cluster.firth(*nightly, "--skip-changed")
 
     assert numbers(cluster, table) == [0, 1]
 

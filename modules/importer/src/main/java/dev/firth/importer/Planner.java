@@ -95,7 +95,8 @@ public final class Planner {
       throws IOException {
     boolean onlyNew = job.load().mode() == Load.Mode.NEW_FILES;
     LoadedInputs had = new LoadedInputs(client, job.table(), onlyNew ? found : List.of());
-    List<InputFile> files = onlyNew ? had.onlyNew(job.load().skipChanged(), notes) : found;
+    List<InputFile> files =
+        onlyNew ? notMoved(job, had.onlyNew(job.load().skipChanged(), notes)) : found;
     String kind = "-" + job.load().mode().name().toLowerCase(Locale.ROOT).replace('_', '-') + ".";
     String series = defaultId(job) + kind;
     OpenRuns runs = new OpenRuns(client, job, settings(job), found, notes);
@@ -113,6 +114,14 @@ public final class Planner {
     return files.isEmpty()
         ? Optional.empty()
         : Optional.of(openOrResume(series + had.imports(), job, files));
+  }
+
+  /** Only files with new names are sampled, so that a night does not read all the earlier ones. */
+  private List<InputFile> notMoved(Job job, List<InputFile> files) throws IOException {
+    List<InputFile> sampled = FileSamples.addTo(files, inputs);
+    return sampled.equals(files)
+        ? files
+        : new LoadedInputs(client, job.table(), sampled).onlyNew(job.load().skipChanged(), notes);
   }
 
   /** An import that cannot be resumed leaves its place to the next number. */
@@ -173,7 +182,8 @@ public final class Planner {
     return status.state() == ImportStatus.State.ABORTED || !status.json().has("schema");
   }
 
-  private ImportStatus open(String id, Job job, List<InputFile> files) throws IOException {
+  private ImportStatus open(String id, Job job, List<InputFile> found) throws IOException {
+    List<InputFile> files = FileSamples.addTo(found, inputs);
     int count = requireNonNullElse(job.parts(), Parts.suggested(files));
     if (count < 1 || count > Parts.MAX_PARTS) {
       throw new IllegalArgumentException("--parts must be from 1 to " + Parts.MAX_PARTS);

@@ -44,7 +44,7 @@ final class ImportCommits {
   /** A caller that gives up waiting and commits again joins its first call. */
   private final Map<Key, CompletableFuture<Target>> inFlight = new HashMap<>();
 
-  /** Commits of inputs in several pages take turns, as each may hold 100 MB of hashes. */
+  /** Commits of inputs in several pages take turns, as each may hold 200 MB of hashes. */
   private final Gate large = new Gate(1);
 
   ImportCommits(ImportTables tables, PartCheck check, LoadedFiles loaded, Amendments amendments) {

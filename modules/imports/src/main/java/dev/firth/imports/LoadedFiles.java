@@ -21,6 +21,7 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -60,8 +61,7 @@ final class LoadedFiles {
 
   /**
    * For each of the files that the table has had, by its index, whether its version differs. One
-   * that it {@link EarlierLoads#underAnyPath may have had} counts as changed, so that the user
-   * decides.
+   * that it may have had under another path counts as changed, so that the user decides.
    */
   CompletableFuture<NavigableMap<Integer, Boolean>> find(Target head, List<SourceFile> files) {
     if (head.table() == null || files.isEmpty()) {
@@ -88,11 +88,11 @@ final class LoadedFiles {
             () -> {
               List<SourceFile> sought = new ArrayList<>();
               for (int i = 0; i < files.size(); i++) {
-                if (!had.containsKey(i)
-                    && EarlierLoads.underAnyPath(files.get(i)).orElse(null)
-                        instanceof SourceFile any) {
-                  indexes.add(i);
-                  sought.add(any);
+                SourceFile file = files.get(i);
+                if (!had.containsKey(i)) {
+                  file.byContent().ifPresent(sought::add);
+                  EarlierLoads.underAnyPath(file).ifPresent(sought::add);
+                  indexes.addAll(Collections.nCopies(sought.size() - indexes.size(), i));
                 }
               }
               return HashedFiles.of(sought);

@@ -19,8 +19,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a plan loads: its files, and then its fingerprint. With neither, its inputs count as a file.
- * Only one page's names are held at a time.
+ * What a plan loads: its files, by name and then by content, and then its fingerprint. With
+ * neither, its inputs count as a file. Only one page's names are held at a time.
  */
 final class PlannedFiles {
   /** These begin the names that stand for a whole plan, which no file's name does. */
@@ -33,6 +33,16 @@ final class PlannedFiles {
   private final @Nullable PinnedInputs inputs;
   private final NavigableMap<Integer, Integer> pageByFirstFile = new TreeMap<>();
   private HashedFiles named = HashedFiles.NONE;
+  private HashedFiles byContent = HashedFiles.NONE;
+
+  private record Page(HashedFiles named, HashedFiles byContent) {
+    static Page of(List<SourceFile> files) {
+      return new Page(
+          HashedFiles.of(files),
+          HashedFiles.of(
+              files.stream().flatMap(file -> file.byContent().stream()).distinct().toList()));
+    }
+  }
 
   private PlannedFiles(Loop loop, InputPages pages, @Nullable PinnedInputs inputs) {
     this.loop = loop;
@@ -62,11 +72,11 @@ final class PlannedFiles {
 
   HashedFiles all(PlanRequest request) {
     if (request.fingerprint() instanceof String fingerprint) {
-      return named.followedBy(whole(FINGERPRINT, fingerprint));
+      return named.followedBy(byContent).followedBy(whole(FINGERPRINT, fingerprint));
     }
     return named.isEmpty() && inputs != null
         ? whole(INPUTS, List.of(inputs.digest(), request.options()))
-        : named;
+        : named.followedBy(byContent);
   }
 
   /** Those of the indexes into {@link #all} that are of real files. */
@@ -95,11 +105,12 @@ final class PlannedFiles {
 
   private CompletableFuture<Void> add(
       PinnedInputs from, int page, UnaryOperator<List<SourceFile>> remembered) {
-    return parse(from, page, remembered.andThen(HashedFiles::of))
+    return parse(from, page, remembered.andThen(Page::of))
         .thenAccept(
             more -> {
               pageByFirstFile.put(named.size(), page);
-              named = named.followedBy(more);
+              named = named.followedBy(more.named());
+              byContent = byContent.followedBy(more.byContent());
             });
   }
 

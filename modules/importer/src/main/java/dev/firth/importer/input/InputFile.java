@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param etag of an object. Its time does not tell versions apart: S3 gives that in seconds, and
  *     dates an upload in parts by its start. Null on a disk, and in the plans of earlier releases.
  * @param resolved the path that links lead to, if it is another. A table remembers the file by it.
+ * @param sample a digest of some of its bytes, by which a table knows it after a move on a disk
  * @param links the other paths by which the search found it. They are no part of a plan.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -24,21 +25,27 @@ public record InputFile(
     long modifiedMs,
     @Nullable String etag,
     @Nullable String resolved,
+    @Nullable String sample,
     @JsonIgnore List<InputFile> links) {
   public InputFile {
     links = requireNonNullElse(links, List.of());
   }
 
   public InputFile(String uri, long size, long modifiedMs, @Nullable String etag) {
-    this(uri, size, modifiedMs, etag, null, List.of());
+    this(uri, size, modifiedMs, etag, null, null, List.of());
   }
 
   public InputFile withResolved(@Nullable String path) {
-    return new InputFile(uri, size, modifiedMs, etag, uri.equals(path) ? null : path, links);
+    return new InputFile(
+        uri, size, modifiedMs, etag, uri.equals(path) ? null : path, sample, links);
+  }
+
+  public InputFile withSample(String digest) {
+    return new InputFile(uri, size, modifiedMs, etag, resolved, digest, links);
   }
 
   InputFile withLinks(List<InputFile> others) {
-    return new InputFile(uri, size, modifiedMs, etag, resolved, others);
+    return new InputFile(uri, size, modifiedMs, etag, resolved, sample, others);
   }
 
   /** This path and its links, each by itself. */

@@ -168,7 +168,7 @@ public final class Inputs {
         absolute(path.toString()), file.size(), file.lastModifiedTime().toMillis(), null);
   }
 
-  static boolean onStore(String place) {
+  public static boolean onStore(String place) {
     return place.startsWith(ObjectStores.SCHEME);
   }
 

@@ -20,14 +20,26 @@ import java.util.stream.Stream;
  * A file that an import reads, as its plan names it.
  *
  * @param version tells its contents apart from others under the name; empty if it is not known
+ * @param sample a digest of some of its bytes; likewise
  */
-public record SourceFile(String name, String version) {
+public record SourceFile(String name, String version, String sample) {
   private static final Pattern LOCATION = Pattern.compile("/.+|[a-z][a-z0-9]*://.+");
   private static final Pattern HADOOP_S3 = Pattern.compile("^s3[an]://");
 
   /** Hadoop's {@code s3a} and {@code s3n} name the same objects as {@code s3}. */
   public SourceFile {
     name = HADOOP_S3.matcher(name).replaceFirst("s3://");
+  }
+
+  public SourceFile(String name, String version) {
+    this(name, version, "");
+  }
+
+  /** What stands for it wherever it is moved, if it has a sample. No file has such a name. */
+  public Optional<SourceFile> byContent() {
+    return sample.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new SourceFile("* " + version + " " + sample, ""));
   }
 
   /** The files that a plan's array of inputs names, each once. It parses one part's at a time. */
@@ -74,7 +86,8 @@ public record SourceFile(String name, String version) {
           .filter(file -> LOCATION.matcher(file.name()).matches());
     }
     String name = value.path(value.hasNonNull("resolved") ? "resolved" : "uri").textValue();
-    return Optional.ofNullable(name).map(found -> new SourceFile(found, version(value)));
+    return Optional.ofNullable(name)
+        .map(found -> new SourceFile(found, version(value), value.path("sample").asText("")));
   }
 
   /** An object that is uploaded again with the same bytes has a new time, but the same ETag. */
