@@ -1,12 +1,15 @@
 package dev.firth.server.auth;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
 import dev.firth.store.Blob;
+import dev.firth.store.DamagedException;
+import dev.firth.store.Marks.Mark;
 import dev.firth.store.Storage;
 import dev.firth.store.Stored;
 import dev.firth.store.Swap;
@@ -22,6 +25,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Changes the {@link AccessRules} on the store, and keeps this node's copy fresh. Used on the loop.
@@ -30,9 +35,13 @@ import java.util.function.UnaryOperator;
  * each other for the rest: an answer has the rules, if they are newer, and how long ago the store
  * confirmed them. A node whose confirmation grows old, as when it reaches no other, reads for
  * itself.
+ *
+ * <p>The record has a mark. If the store loses the record or sets it back, a node that has the
+ * marked rules writes them again. Any other reports damage, changes no rule, and does not start.
  */
 public final class SharedRules {
   static final String KEY = "access";
+  private static final Logger LOG = LoggerFactory.getLogger(SharedRules.class);
   private static final String OPERATION = "access.rules";
   private static final long TICK_MS = 250;
   private static final long CALL_TIMEOUT_MS = 2_000;
@@ -53,11 +62,13 @@ public final class SharedRules {
   private final Consumer<AccessRules> enforce;
   private final dev.firth.runtime.Gate changes = new dev.firth.runtime.Gate(1);
   private AccessRules rules = AccessRules.NONE;
+  private Mark mark = Mark.unraised(KEY);
 
   /** The rules hold every change that was stored before this time. */
   private long confirmedMs;
 
   private boolean reading;
+  private CompletableFuture<?> marking = Futures.done();
   private int distance = 1;
 
   /** {@code members} must be in the same order on every node. */
@@ -79,7 +90,8 @@ public final class SharedRules {
 
   /** Completes once the stored rules are in force. The node must accept no token before that. */
   public CompletableFuture<Void> start() {
-    return read(storage::find)
+    return readMark()
+        .thenCompose(_ -> read(storage::find))
         .thenRun(
             () -> {
               peers.serve(OPERATION, this::answer);
@@ -89,7 +101,7 @@ public final class SharedRules {
 
   /** The rules, with every change that was made before this call. */
   public CompletableFuture<AccessRules> current() {
-    return read(storage::get).thenApply(_ -> rules);
+    return changes.run(1, this::readLatest).thenApply(_ -> rules);
   }
 
   /** Stores a change, which must be safe to apply twice. */
@@ -98,7 +110,7 @@ public final class SharedRules {
   }
 
   private CompletableFuture<AccessRules> swap(UnaryOperator<AccessRules> edit) {
-    return read(storage::get)
+    return readLatest()
         .thenCompose(
             found -> {
               AccessRules next = edit.apply(rules).next(loop.nonce(), loop.wallMs());
@@ -110,8 +122,7 @@ public final class SharedRules {
               }
               return storage
                   .swap(KEY, found.map(Blob::etag).orElse(null), bytes)
-                  .thenCompose(
-                      swap -> swap instanceof Swap.Won ? completedFuture(learn(next)) : swap(edit));
+                  .thenCompose(swap -> swap instanceof Swap.Won ? mark(learn(next)) : swap(edit));
             });
   }
 
@@ -127,13 +138,31 @@ public final class SharedRules {
     boolean drawn = loop.random().nextInt(Math.max(MIN_TICKS_PER_READ, urls.size())) == 0;
     if (!reading && (drawn || loop.nowMs() - confirmedMs > STALE_MS)) {
       reading = true;
+      // A revocation does not wait for the mark, which the next read is held to.
       var _ = read(storage::get).whenComplete((_, _) -> reading = false);
+      if (marking.isDone()) {
+        marking = readMark().thenCompose(_ -> mark(rules));
+      }
     }
   }
 
+  private CompletableFuture<Void> readMark() {
+    return storage.marks().read(KEY).thenAccept(found -> mark = found);
+  }
+
+  private CompletableFuture<AccessRules> mark(AccessRules stored) {
+    return storage.marks().raise(mark, stored.counter()).thenApply(_ -> stored);
+  }
+
+  private CompletableFuture<Optional<Blob>> readLatest() {
+    return readMark().thenCompose(_ -> read(storage::get));
+  }
+
+  /** Gives a record that is at least as new as the rules and the mark that are known now. */
   private CompletableFuture<Optional<Blob>> read(
       Function<String, CompletableFuture<Optional<Blob>>> get) {
     long sentMs = loop.nowMs();
+    long least = Math.max(mark.counter(), rules.counter());
     return get.apply(KEY)
         .thenCompose(
             found ->
@@ -142,12 +171,41 @@ public final class SharedRules {
                             found.isEmpty()
                                 ? AccessRules.NONE
                                 : Stored.require(KEY, found, AccessRules.class).value())
-                    .thenApply(
+                    .thenCompose(
                         stored -> {
                           learn(stored);
                           confirmedMs = Math.max(confirmedMs, sentMs);
-                          return found;
-                        }));
+                          return stored.counter() >= least
+                              ? completedFuture(found)
+                              : restore(found, stored);
+                        }))
+        .whenComplete((_, error) -> storage.damage().report(null, error));
+  }
+
+  private CompletableFuture<Optional<Blob>> restore(Optional<Blob> found, AccessRules stale) {
+    Supplier<DamagedException> damage =
+        () ->
+            found.isEmpty()
+                ? DamagedException.missing(KEY)
+                : DamagedException.wentBack(
+                    KEY, Math.max(mark.counter(), rules.counter()), stale.counter());
+    // On an empty or old disk, the mark proves nothing either.
+    return readMark()
+        .thenCompose(
+            _ ->
+                rules.counter() < mark.counter()
+                    ? failedFuture(damage.get())
+                    : storage.requireSameDisk())
+        .thenCompose(_ -> storage.swap(KEY, found.map(Blob::etag).orElse(null), Json.write(rules)))
+        .thenCompose(
+            swap -> {
+              if (swap instanceof Swap.Won) {
+                LOG.error("{}. This node has written it again", damage.get().getMessage());
+                return completedFuture(swap.current());
+              }
+              boolean unchanged = swap.current().map(Blob::etag).equals(found.map(Blob::etag));
+              return unchanged ? failedFuture(damage.get()) : read(storage::get);
+            });
   }
 
   /** The question is the asker's counter. The answer is an age, and then any newer rules. */

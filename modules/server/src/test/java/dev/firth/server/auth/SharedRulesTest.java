@@ -9,6 +9,7 @@ import dev.firth.runtime.ManualLoop;
 import dev.firth.runtime.Peers;
 import dev.firth.server.auth.AccessRules.Kind;
 import dev.firth.server.auth.AccessRules.Revocation;
+import dev.firth.store.Marks;
 import dev.firth.store.MemoryStore;
 import dev.firth.store.Storage;
 import dev.firth.store.Store;
@@ -90,6 +91,62 @@ class SharedRulesTest {
     assertThat(loop.await(revoke(1, "r2")).revocations())
         .extracting(Revocation::name)
         .containsExactly("r1", "r2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void runningNodesWriteALostOrOlderRecordAgain(boolean lost) {
+    start(3);
+    damageAfterTwoRevocations(lost);
+
+    loop.advance(10_000);
+    handlers.clear();
+    loop.await(add("late").start());
+
+    assertThat(inForce.get("late").revocations()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ifNoNodeHasTheRulesNoneStartsOrChangesThemUntilTheyAreGivenUp(boolean lost) {
+    // This node is never started, so it stands for one that has stopped since.
+    add("gone");
+    members.clear();
+    SharedRules unaware = add("unaware");
+    damageAfterTwoRevocations(lost);
+
+    assertThatThrownBy(() -> loop.await(add("late").start()))
+        .hasMessageContaining("damaged: access");
+    assertThatThrownBy(() -> loop.await(unaware.current())).hasMessageContaining("damaged: access");
+    assertThatThrownBy(() -> loop.await(revoke(1, "r3"))).hasMessageContaining("damaged: access");
+
+    store.delete(List.of(Marks.PREFIX + SharedRules.KEY)).join();
+    loop.await(unaware.start());
+    assertThat(loop.await(revoke(1, "r3")).revocations()).hasSize(lost ? 1 : 2);
+  }
+
+  @Test
+  void rulesThatWereStoredWithoutAMarkAreKeptAndGetOne() {
+    add("gone");
+    loop.await(revoke(0, "r1"));
+    store.delete(List.of(Marks.PREFIX + SharedRules.KEY)).join();
+
+    loop.await(add("upgraded").start());
+    loop.advance(10_000);
+
+    assertThat(inForce.get("upgraded").revocations()).hasSize(1);
+    assertThat(loop.await(new Storage(loop, store).marks().read(SharedRules.KEY)).counter())
+        .isOne();
+  }
+
+  private void damageAfterTwoRevocations(boolean lost) {
+    loop.await(revoke(0, "r1"));
+    byte[] older = store.get(SharedRules.KEY).join().orElseThrow().bytes();
+    loop.await(revoke(0, "r2"));
+    store.delete(List.of(SharedRules.KEY)).join();
+    if (!lost) {
+      store.put(SharedRules.KEY, Unpooled.wrappedBuffer(older)).join();
+    }
   }
 
   @Test
