@@ -23,11 +23,21 @@ import dev.firth.server.net.NodeDialer;
 import dev.firth.server.net.Threads;
 import dev.firth.server.net.Tls;
 import dev.firth.server.peer.NettyPeers;
+import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Frames;
+import dev.firth.wire.Place;
+import dev.firth.wire.Share;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -289,8 +299,8 @@ class SecurityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"http", "gzip", "flight", "stream"})
-  void anInvalidWriteCountsTowardTheRate(String way) throws Exception {
+  @ValueSource(strings = {"http", "gzip", "flight", "stream", "packed"})
+  void anInvalidWriteCountsTowardTheRateAtOnce(String way) throws Exception {
     String token = TOKENS.mint(Set.of(WRITE), List.of("*"), way, Instant.now().plusSeconds(600));
     String junk = "x".repeat(1_000);
     limit(way, 1);
@@ -299,20 +309,13 @@ class SecurityTest {
         try (FlightWriter flight = new FlightWriter(cluster, 0, token, TABLE, "robot")) {
           flight.send(way + ":1", junk, null);
           assertThat(flight.read().at("/error/code").asText()).isEqualTo("invalid");
-          awaitOverRate(token);
         }
       }
-      case "stream" -> {
-        try (FirthClient client = cluster.client(0, token)) {
-          TableWriter writer = client.table(TABLE);
-          var _ =
-              writer.write(
-                  way + ":1", Rows.encoded(writer.layout(), 0, 1, ByteBuffer.allocate(1_000)));
-          awaitOverRate(token);
-          // The client may have lost patience, and be sending the write again.
-          limit(way, 1_000_000);
-          assertThatThrownBy(client::flush).hasMessageContaining("Row 1");
-        }
+      // A client would send the write again if it lost patience, and then wait for the rate.
+      case "stream", "packed" -> {
+        ByteBuffer frame = way.equals("stream") ? invalidShare(way + ":1") : damagedZstd();
+        assertThat(refusalOf(frame, token)).isEqualTo(ErrorCode.INVALID);
+        assertThat(refusalOf(frame, token)).isEqualTo(ErrorCode.OVERLOADED);
       }
       default -> {
         String[] headers = {
@@ -322,17 +325,75 @@ class SecurityTest {
           way.equals("gzip") ? way : "identity"
         };
         assertThat(cluster.write(0, TABLE, way + ":1", junk, headers).status()).isEqualTo(400);
-        awaitOverRate(token);
       }
+    }
+
+    assertThat(cluster.write(0, TABLE, way + ":2", junk, bearer(token)).status()).isEqualTo(429);
+    assertThat(cluster.write(0, "fleet.none", way + ":2", junk, bearer(token)).status())
+        .as("refused before any work, such as finding its table")
+        .isEqualTo(429);
+  }
+
+  @Test
+  void anInvalidWriteThatIsHeldBackIsRefusedOnceTheRateAllows() throws Exception {
+    String token = TOKENS.mint(Set.of(WRITE), List.of("*"), "held", Instant.now().plusSeconds(600));
+    limit("held", 1_000);
+    try (FirthClient client = cluster.client(0, token)) {
+      TableWriter writer = client.table(TABLE);
+      long startNs = System.nanoTime();
+      for (int node = 0; node < 2; node++) {
+        assertThat(cluster.write(node, TABLE, "held:1", "x".repeat(3_000), bearer(token)).status())
+            .isEqualTo(400);
+      }
+
+      var _ =
+          writer.write("held:2", Rows.encoded(writer.layout(), 0, 1, ByteBuffer.allocate(2_000)));
+
+      assertThatThrownBy(client::flush).hasMessageContaining("Row 1");
+      assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+          .isGreaterThan(Duration.ofSeconds(2));
     }
   }
 
-  /** Asks both nodes with a write that is invalid for want of an ID, and has no bytes to count. */
-  private static void awaitOverRate(String token) throws Exception {
-    String[] headers = {"Authorization", "Bearer " + token, "Content-Type", "application/json"};
-    String path = "/api/tables/" + TABLE + "/writes";
-    for (int n = 0; cluster.send(n % 2, "POST", path, "", headers).status() != 429; n++) {
-      Thread.sleep(20);
+  @Test
+  void aFrameIsExpandedOnlyForATokenThatMayWrite() throws Exception {
+    assertThat(refusalOf(damagedZstd(), token(READ, "*"))).isEqualTo(ErrorCode.FORBIDDEN);
+  }
+
+  @Test
+  void noTokenCanPutALineBreakIntoARefusal() {
+    assertThatThrownBy(() -> token(READ, "a.b\nINFO forged")).hasMessageContaining("control");
+  }
+
+  private static ByteBuffer invalidShare(String id) throws Exception {
+    String uuid = cluster.sendAsNode("GET", "/api/tables/" + TABLE, "").json().get("uuid").asText();
+    TableRef table = new TableRef(UUID.fromString(uuid), TableName.parse(TABLE));
+    ByteBuffer frame = ByteBuffer.allocate(Frames.HEAD_BYTES + 1_000);
+    Frames.putHead(
+        frame, 1, new Share(table, 0, id, Place.ALONE, 0, 1, ByteBuffer.allocate(1_000)));
+    return frame.put(new byte[1_000]).flip();
+  }
+
+  private static ByteBuffer damagedZstd() {
+    ByteBuffer frame = ByteBuffer.allocate(Frames.LENGTH_BYTES + 1_000).putInt(1_000);
+    return frame.put(Frames.COMPRESSED).putInt(1).put(Frames.ZSTD).clear();
+  }
+
+  /** Sends a frame once, on a new stream to node 0. */
+  private static ErrorCode refusalOf(ByteBuffer frame, String token) throws IOException {
+    try (Socket socket = cluster.askToUpgrade(Frames.PROTOCOL, token)) {
+      DataInputStream in = new DataInputStream(socket.getInputStream());
+      StringBuilder head = new StringBuilder();
+      while (head.indexOf("\r\n\r\n") < 0) {
+        head.append((char) in.readUnsignedByte());
+      }
+      assertThat(head).startsWith("HTTP/1.1 101");
+      Channels.newChannel(socket.getOutputStream()).write(frame.duplicate());
+      ByteBuffer answer;
+      do {
+        answer = ByteBuffer.wrap(in.readNBytes(in.readInt()));
+      } while (Frames.tag(answer) == Frames.PING_TAG);
+      return ((Answer.Refusal) Frames.getAnswer(answer, "")).code();
     }
   }
 

@@ -99,6 +99,7 @@ public final class WriteApi implements Router.Upload {
     BodyBudget.Claim memory = intake.budget().open();
     return Futures.done()
         .thenRun(() -> caller.requireWrite(TableName.parse(request.path().getFirst()), id.text()))
+        .thenRun(() -> caller.spend(TableName.parse(request.path().getFirst()), 0))
         .thenCompose(_ -> bodyOf(request, caller, memory, io))
         .thenCompose(
             body -> {

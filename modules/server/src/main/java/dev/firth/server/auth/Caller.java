@@ -138,13 +138,16 @@ public record Caller(
     }
   }
 
-  /** Counts bytes of rows against the caller's rates and returns null, unless one is exceeded. */
-  public RateLimiter.@Nullable Excess trySpend(TableName table, long bytes) {
+  /**
+   * Counts bytes of rows against the caller's rates and returns null, unless one is exceeded. While
+   * the table is not known, only the key's rate applies.
+   */
+  public RateLimiter.@Nullable Excess trySpend(@Nullable TableName table, long bytes) {
     return credential == null ? null : credential.policy().rates().spend(key, table, bytes);
   }
 
   /** As {@link #trySpend}, but throws {@link ErrorCode#OVERLOADED}. */
-  public void spend(TableName table, long bytes) {
+  public void spend(@Nullable TableName table, long bytes) {
     if (trySpend(table, bytes) instanceof RateLimiter.Excess excess) {
       throw excess.refusal();
     }
@@ -154,7 +157,8 @@ public record Caller(
    * Counts a write whose rows were refused, since checking them was work too. Gives its answer: the
    * refusal, or one for exceeding a rate.
    */
-  public FirthException countRefused(TableName table, long sentBytes, FirthException refusal) {
+  public FirthException countRefused(
+      @Nullable TableName table, long sentBytes, FirthException refusal) {
     return refusal.code().isMisfit()
             && trySpend(table, sentBytes) instanceof RateLimiter.Excess excess
         ? excess.refusal()
@@ -201,7 +205,10 @@ public record Caller(
       }
     }
     for (String pattern : tables) {
-      if (!pattern.matches("\\*|[^*]+\\.(\\*|[^*.]+)")) {
+      // Refusals quote these patterns, and are logged.
+      if (pattern.chars().anyMatch(Character::isISOControl)) {
+        throw new IllegalArgumentException("A table's name has no control characters");
+      } else if (!pattern.matches("\\*|[^*]+\\.(\\*|[^*.]+)")) {
         throw new IllegalArgumentException(
             "Tables are named as *, namespace.* or namespace.table, not as '" + pattern + "'");
       }

@@ -74,7 +74,7 @@ public final class RateLimiter {
   }
 
   /** Counts a write against its rates and returns null, unless one of them is exceeded. */
-  @Nullable Excess spend(@Nullable String key, TableName table, long bytes) {
+  @Nullable Excess spend(@Nullable String key, @Nullable TableName table, long bytes) {
     if (rates.isEmpty()) {
       return null;
     }
@@ -101,7 +101,7 @@ public final class RateLimiter {
   }
 
   /** A namespace's rate covers those nested in it. */
-  private List<Bucket> bucketsOf(@Nullable String key, TableName table, long nowNs) {
+  private List<Bucket> bucketsOf(@Nullable String key, @Nullable TableName table, long nowNs) {
     if (nowNs - sweptNs > SWEEP_NS) {
       sweptNs = nowNs;
       buckets
@@ -112,7 +112,7 @@ public final class RateLimiter {
     if (key != null) {
       addBucket(new Selector(Kind.KEY, key), nowNs, found);
     }
-    String namespace = table.namespace();
+    String namespace = table == null ? "" : table.namespace();
     for (int end = namespace.length(); end > 0; end = namespace.lastIndexOf('.', end - 1)) {
       addBucket(new Selector(Kind.NAMESPACE, namespace.substring(0, end)), nowNs, found);
     }
@@ -125,11 +125,12 @@ public final class RateLimiter {
     if (limit == null) {
       return;
     }
-    Bucket bucket = buckets.get(selector);
-    if (bucket == null || bucket.rate.bytesPerSecond() != limit) {
-      bucket = new Bucket(new Rate(selector.kind(), selector.name(), limit), nowNs);
-      buckets.put(selector, bucket);
-    }
-    found.add(bucket);
+    found.add(
+        buckets.compute(
+            selector,
+            (_, known) ->
+                known != null && known.rate.bytesPerSecond() == limit
+                    ? known
+                    : new Bucket(new Rate(selector.kind(), selector.name(), limit), nowNs)));
   }
 }

@@ -1,6 +1,7 @@
 package dev.firth.server.stream;
 
 import dev.firth.rows.Compression;
+import dev.firth.runtime.api.Access;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.WriteStats;
 import dev.firth.server.net.BodyBudget;
@@ -40,6 +41,7 @@ final class StreamConnection implements Link.Reader {
   private final StreamServer server;
   private final Link link;
   private final Channel channel;
+  private final Caller caller;
   private final boolean isPeer;
   private final Admission admission;
   private @Nullable PartialFrame partial;
@@ -54,6 +56,7 @@ final class StreamConnection implements Link.Reader {
   StreamConnection(StreamServer server, Channel channel, Caller caller, Sender sender) {
     this.server = server;
     this.channel = channel;
+    this.caller = caller;
     isPeer = sender == Sender.PEER;
     link = Link.of(channel, this, server.slabs);
     answers = new Answers(server, link, claim());
@@ -163,6 +166,9 @@ final class StreamConnection implements Link.Reader {
       throw new FirthException(
           ErrorCode.INVALID, "A compressed frame must name gzip (1) or zstd (2)");
     }
+    caller.requireValid();
+    caller.requireAnywhere(Access.Scope.WRITE);
+    caller.spend(null, 0);
     BodyBudget.Claim memory = server.budget.open();
     try {
       byte[] share =
@@ -181,7 +187,7 @@ final class StreamConnection implements Link.Reader {
       server.relay.count(share.length);
     } catch (RuntimeException e) {
       memory.release();
-      throw e;
+      throw caller.countRefused(null, frame.limit(), Refusals.of(e));
     }
   }
 
