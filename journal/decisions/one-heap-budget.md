@@ -38,7 +38,7 @@ The changes were not measured apart. [The runs](../runs/largest-inputs-on-a-smal
 
 ## Left open
 
-- Caches and connections are counted, but do not shrink. Their limits alone come to more than a heap, so a node that fills all of them at once can still run out. No run did that.
+- Caches and connections are counted, but do not shrink. Their limits alone come to more than a heap, so a node that fills all of them at once can still run out. No run did that. [Caches now shrink](../bugs/limits-summed-past-the-heap.md).
 - The sizes of work are estimates. Checking an imported page may take a quarter of the heap, and counts only as twice its stored size.
 - A very large call on a stuck table keeps its memory, so other large calls wait for it. On a small node, large writes and reads are now refused meanwhile too. Freeing it would take a commit that can be parsed again, which is no small change.
 - Neither `fleet` nor followers that catch up were timed. Only writes of over 1 MiB, or a third of that if a node converts them, can meet a new refusal.

@@ -1,5 +1,6 @@
 package dev.firth.ids;
 
+import dev.firth.runtime.HeapBudget;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.SequencedSet;
  * writes, then their digests, and last the filters, because a new ID without its filter costs a
  * trip to the store. Directories, and IDs that are not yet stored, count but cannot go.
  */
-final class Memory {
+final class Memory implements HeapBudget.Shrinkable {
   static final long RECENT_MS = 60_000;
 
   /** Longer, so that repeats which a backlog has delayed do not turn to the store and add to it. */
@@ -126,20 +127,26 @@ final class Memory {
     while (!digests.isEmpty() && nowMs - digests.element().sinceMs() > DIGESTS_MS) {
       forgetDigests();
     }
-    while (dataBytes > budget / 4 || (used() > budget && dataBytes > budget / 16)) {
+    shrinkTo(1);
+  }
+
+  @Override
+  public void shrinkTo(double share) {
+    long room = (long) (budget * share);
+    while (dataBytes > room / 4 || (used() > room && dataBytes > room / 16)) {
       evictData(withData.getFirst());
     }
-    while (used() > budget && recentBytes > budget / 8) {
+    while (used() > room && recentBytes > room / 8) {
       keepDigestsOf(recent.element());
       forget();
     }
-    while (used() > budget && !digests.isEmpty()) {
+    while (used() > room && !digests.isEmpty()) {
       forgetDigests();
     }
-    while (used() > budget && filterBytes > 0) {
+    while (used() > room && filterBytes > 0) {
       evictFilter(withFilter.getFirst());
     }
-    while (used() > budget && !recent.isEmpty()) {
+    while (used() > room && !recent.isEmpty()) {
       forget();
     }
   }

@@ -74,6 +74,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
     this.incarnation = incarnation;
     this.memory = new Memory(budgetBytes);
     loop.heap().watch(MemoryUse.WRITE_IDS, memory::used);
+    loop.heap().add(memory);
     this.reader = new PackReader(loop, storage, budgetBytes / 4);
     this.digestReader = new DigestReader(loop, reader, budgetBytes / 16);
     this.idPolicy = new MergePolicy(memory.roundBytes() / 32, ID_FAN_IN);

@@ -4,8 +4,12 @@ import dev.firth.runtime.MemoryUse.Kind;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -30,6 +34,16 @@ public final class HeapBudget {
 
   private static final long RETRY_MS = 50;
 
+  /** What is kept between requests may take this part of the heap before the caches shrink. */
+  private static final int STATE_PERCENT = 60;
+
+  /** A cache on the node's loop that can make do with less than its limit. */
+  public interface Shrinkable {
+    /** Evicts what it can until it holds at most this part of its limit. */
+    void shrinkTo(double share);
+  }
+
+  private final Set<Shrinkable> caches = Collections.newSetFromMap(new WeakHashMap<>());
   private final long heapBytes;
   private final LongSupplier clockMs;
   private final Map<MemoryUse, LongSupplier> meters = new EnumMap<>(MemoryUse.class);
@@ -71,6 +85,32 @@ public final class HeapBudget {
     meters.put(use, meter);
   }
 
+  /** Lets {@link #shrinkCaches} reach a cache, for as long as its owner keeps that. */
+  public synchronized void add(Shrinkable cache) {
+    caches.add(cache);
+  }
+
+  /**
+   * Shrinks the fullest caches, to no less than an eighth of their limits, until all state fits.
+   * Call it often, on the node's loop.
+   */
+  public synchronized void shrinkCaches() {
+    for (int eighths = 7;
+        eighths > 0 && stateBytes() > heapBytes / 100 * STATE_PERCENT;
+        eighths--) {
+      for (Shrinkable cache : caches) {
+        cache.shrinkTo(eighths / 8.0);
+      }
+    }
+  }
+
+  private long stateBytes() {
+    return Arrays.stream(MemoryUse.values())
+        .filter(use -> use.kind() == Kind.STATE)
+        .mapToLong(this::used)
+        .sum();
+  }
+
   public synchronized long used(MemoryUse use) {
     LongSupplier meter = meters.get(use);
     return claimed.getOrDefault(use, 0L) + (meter == null ? 0 : meter.getAsLong());
@@ -79,6 +119,11 @@ public final class HeapBudget {
   /** Whether a use may take so many bytes more. */
   public boolean hasRoom(MemoryUse use, long bytes) {
     return fits(use.kind(), bytes, 0);
+  }
+
+  /** As {@link #hasRoom}, for work that already holds some of what the use's meter shows. */
+  public boolean hasRoomToGrow(MemoryUse use, long heldBytes, long moreBytes) {
+    return fits(use.kind(), heldBytes + moreBytes, heldBytes);
   }
 
   public Claim open(MemoryUse use) {

@@ -70,7 +70,7 @@ public enum MemoryUse {
   public enum Kind {
     /** Outside the heap, in direct memory of the same size. */
     DIRECT,
-    /** Kept between requests. It is counted, and held only to its own limit. */
+    /** Kept between requests. Its caches shrink when the sum of this kind grows too large. */
     STATE,
     /** The write path, which may use all that is left. */
     WRITING,

@@ -8,8 +8,11 @@ import static dev.firth.runtime.MemoryUse.REQUESTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.runtime.MemoryUse.Kind;
+import java.lang.ref.Reference;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -45,6 +48,31 @@ class HeapBudgetTest {
       loop.advance(500);
     }
     assertThat(most).isBetween(heapBytes / 100 * 60, heapBytes / 100 * 85);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cachesShrinkOnlyWhenAllStateTogetherIsTooLarge(boolean allAreFull) {
+    Map<MemoryUse, Long> held = new EnumMap<>(MemoryUse.class);
+    List<MemoryUse> caches = List.of(MemoryUse.TABLES, MemoryUse.FOLLOWED_FILES);
+    List<MemoryUse> others = List.of(MemoryUse.CONNECTIONS, MemoryUse.SCHEMAS);
+    for (MemoryUse use : MemoryUse.values()) {
+      boolean full = caches.contains(use) || (allAreFull && others.contains(use));
+      held.put(use, full ? use.limit(480 * MIB) : 0);
+      heap.watch(use, () -> held.get(use));
+    }
+    HeapBudget.Shrinkable both =
+        share -> caches.forEach(use -> held.put(use, (long) (share * use.limit(480 * MIB))));
+    heap.add(both);
+
+    try {
+      heap.shrinkCaches();
+    } finally {
+      Reference.reachabilityFence(both);
+    }
+
+    assertThat(held.get(MemoryUse.TABLES))
+        .isEqualTo(MemoryUse.TABLES.limit(480 * MIB) / (allAreFull ? 4 : 1));
   }
 
   @Test

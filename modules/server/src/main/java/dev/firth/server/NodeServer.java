@@ -67,6 +67,7 @@ public final class NodeServer implements AutoCloseable {
   private static final long LAST_ANSWER_MS = 23_000;
 
   private static final long RELOAD_MS = 2_000;
+  private static final long SHRINK_MS = 200;
 
   private final ServerSettings settings;
   private final Gate gate;
@@ -199,6 +200,7 @@ public final class NodeServer implements AutoCloseable {
     Connections connections = new Connections(settings.connections(), loop::nowMs);
     loop.heap().watch(MemoryUse.CONNECTIONS, connections::bytes);
     loop.heap().watch(MemoryUse.TOKENS, gate::cachedBytes);
+    loop.execute(this::shrinkCaches);
     Intake intake =
         onLoop(() -> new Intake(loop, served.writes(), served::catalog, threads.parsers(), bodies));
     Metrics metrics = new Metrics(loop, served, settings, intake, connections, storeMeter);
@@ -254,6 +256,11 @@ public final class NodeServer implements AutoCloseable {
           new NodeServices(
               settings, loop, threads, served, peers, intake, gate, bodies, connections, metrics));
     }
+  }
+
+  private void shrinkCaches() {
+    loop.schedule(SHRINK_MS, this::shrinkCaches);
+    loop.heap().shrinkCaches();
   }
 
   private Upgrades upgrades(Node served, Intake intake, BodyBudget bodies, FlightServer puts) {

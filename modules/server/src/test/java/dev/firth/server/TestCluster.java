@@ -72,6 +72,7 @@ final class TestCluster implements AutoCloseable {
   private final List<Integer> ports = new ArrayList<>();
   private final List<EventLoopGroup> storeThreads = new ArrayList<>();
   private final Map<String, Hold> holds = new ConcurrentHashMap<>();
+  private final List<NodeServices> services = new ArrayList<>();
   private final HttpClient http;
   private final Connections.Limits connections;
 
@@ -175,6 +176,11 @@ final class TestCluster implements AutoCloseable {
     };
   }
 
+  /** Those of the node that was started last. */
+  NodeServices services() {
+    return services.getLast();
+  }
+
   MemoryStore store() {
     return store;
   }
@@ -214,6 +220,16 @@ final class TestCluster implements AutoCloseable {
                 .put("name", column)
                 .put("type", "string")
                 .put("required", false));
+  }
+
+  void set(String namespace, String table, String property, String value) throws Exception {
+    var update = Map.of("action", "set-properties", "updates", Map.of(property, value));
+    byte[] commit = Json.write(Map.of("requirements", List.of(), "updates", List.of(update)));
+    String path = "/iceberg/v1/namespaces/" + namespace + "/tables/" + table;
+    Reply reply = sendAsNode("POST", path, new String(commit, UTF_8));
+    if (reply.status() != 200) {
+      throw new IllegalStateException(reply.text());
+    }
   }
 
   Reply sendAsNode(String method, String path, String body) throws Exception {
@@ -326,24 +342,37 @@ final class TestCluster implements AutoCloseable {
               storeThreads.add(threads);
               return holding();
             });
-    server.start();
+    server.start(services::add);
     servers.add(server);
     ports.add(port);
   }
 
   /** Makes reads of a key wait for the gate. The result completes when the first arrives. */
   CompletableFuture<Void> holdReads(String key, CompletableFuture<Void> gate) {
+    return hold("get " + key, gate);
+  }
+
+  /** As {@link #holdReads}, for conditional puts. */
+  CompletableFuture<Void> holdSwaps(String key, CompletableFuture<Void> gate) {
+    return hold("putIf " + key, gate);
+  }
+
+  private CompletableFuture<Void> hold(String call, CompletableFuture<Void> gate) {
     Hold hold = new Hold(new CompletableFuture<>(), gate);
-    holds.put(key, hold);
+    holds.put(call, hold);
     return hold.reached();
   }
 
   private Store holding() {
     InvocationHandler calls =
         (_, method, arguments) -> {
-          if (method.getName().equals("get") && holds.get(arguments[0]) instanceof Hold hold) {
+          if (arguments != null
+              && holds.get(method.getName() + " " + arguments[0]) instanceof Hold hold) {
             hold.reached().complete(null);
-            return hold.gate().thenCompose(_ -> store.get((String) arguments[0]));
+            return hold.gate()
+                .thenCompose(
+                    _ -> Futures.callOn(Runnable::run, () -> method.invoke(store, arguments)))
+                .thenCompose(answer -> (CompletableFuture<?>) answer);
           }
           return method.invoke(store, arguments);
         };

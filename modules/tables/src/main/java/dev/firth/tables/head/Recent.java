@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A per-table LRU cache with a memory budget. Its order of eviction is deterministic, as the
  * simulation requires.
  */
-public final class Recent<V> {
+public final class Recent<V> implements HeapBudget.Shrinkable {
   private final Loop loop;
   private final long maxBytes;
   private final long idleMs;
@@ -37,6 +37,7 @@ public final class Recent<V> {
     this.idleMs = idleMs;
     this.empty = empty;
     this.memory = loop.heap().open(MemoryUse.TABLES);
+    loop.heap().add(this);
   }
 
   /** The table's value, which is a new one if it has none. */
@@ -60,7 +61,12 @@ public final class Recent<V> {
       entry.bytes = valueBytes;
       memory.force(bytes);
     }
-    while (bytes > maxBytes && held.size() > 1) {
+    shrinkTo(1);
+  }
+
+  @Override
+  public void shrinkTo(double share) {
+    while (bytes > maxBytes * share && held.size() > 1) {
       forget(held.firstEntry().getKey());
     }
   }

@@ -1,6 +1,7 @@
 package dev.firth.tables.replay;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.HeapBudget;
 import dev.firth.runtime.Loop;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * goes first. A cache that favours frequent use would drop what has been read ahead. Used on the
  * loop.
  */
-final class Cache<K, V> {
+final class Cache<K, V> implements HeapBudget.Shrinkable {
   private static final long ENTRY_BYTES = 300;
 
   private static final class Entry<V> {
@@ -43,6 +44,7 @@ final class Cache<K, V> {
     this.loop = loop;
     this.limit = limit;
     this.size = size;
+    loop.heap().add(this);
   }
 
   /** A load that fails is forgotten. */
@@ -133,9 +135,20 @@ final class Cache<K, V> {
     entry.bytes = ENTRY_BYTES + size.applyAsLong(value);
     bytes += entry.bytes;
     use(key, entry);
+    evictTo(
+        Math.max(limit - preferred.stream().mapToLong(other -> other.bytes).sum(), entry.bytes));
+  }
+
+  @Override
+  public void shrinkTo(double share) {
+    if (!entries.isEmpty()) {
+      evictTo(Math.max((long) (limit * share), entries.lastEntry().getValue().bytes));
+    }
+  }
+
+  private void evictTo(long room) {
     Iterator<Entry<V>> oldest = entries.values().iterator();
-    long room = limit - preferred.stream().mapToLong(other -> other.bytes).sum();
-    while (bytes > Math.max(room, entry.bytes)) {
+    while (bytes > room) {
       Entry<V> next = oldest.next();
       if (next.bytes > 0) {
         bytes -= next.bytes;
