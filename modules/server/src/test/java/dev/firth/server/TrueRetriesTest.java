@@ -1,5 +1,6 @@
 package dev.firth.server;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +10,8 @@ import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
 import dev.firth.wire.RowWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The same rows under the same ID are a duplicate, however their sender has spelled them. */
 @Timeout(120)
@@ -122,6 +126,52 @@ class TrueRetriesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The table keeps a digest of the double, whose digits the float lacks",
+      withExceptions = AssertionError.class)
+  void anEncodedFloatAfterItsDouble() throws Exception {
+    writeADoubleAndMakeItAFloat("encoded");
+    TableWriter table = cluster.client(0, null).table("t.encoded");
+
+    var repeat = table.write("w:1", Rows.encoded(table.layout(), 0, 1, encoded(List.of("r"))));
+
+    assertThat(repeat.handle((_, refusal) -> refusal).join()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The digest covers an order of rows that the new grouping has lost",
+      withExceptions = AssertionError.class)
+  void rowsThatTheSenderGroupedAnewAfterADoubling() throws Exception {
+    List<String> robots = IntStream.range(0, 20).mapToObj(n -> "r" + n).toList();
+    TableWriter first = create("t.grouped", "v float");
+    first.write("w:1", Rows.encoded(first.layout(), 0, 20, encoded(robots))).join();
+    cluster.set("t", "grouped", "firth.buckets", "2");
+    TableWriter table = cluster.client(0, null).table("t.grouped");
+    List<Rows.Part> parts = new ArrayList<>();
+    robots.stream()
+        .collect(groupingBy(table.layout()::bucketOf))
+        .forEach((bucket, own) -> parts.add(new Rows.Part(bucket, own.size(), encoded(own))));
+
+    var repeat = table.write("w:1", Rows.encoded(table.layout(), parts));
+
+    assertThat(repeat.handle((_, refusal) -> refusal).join()).isNull();
+  }
+
+  /** A row for each robot, with the float 0.1. */
+  private static ByteBuffer encoded(List<String> robots) {
+    RowWriter rows = new RowWriter(256);
+    for (String robot : robots) {
+      int bitmap = rows.putBitmap(2);
+      rows.setPresent(bitmap, 0);
+      rows.setPresent(bitmap, 1);
+      rows.putString(robot);
+      rows.putFloat(0.1f);
+    }
+    return rows.bytes();
+  }
+
+  @Test
   void aLargeRepeatOfManyKeysDoesNotHoldUpItsOwnComparison() throws Exception {
     client.catalog().createTable("t.large", "robot string not null, v double", "robot", 4);
     client.table("t.large").write("w:1", rows(40_000, Math.PI)).join();
@@ -180,13 +230,7 @@ class TrueRetriesTest {
   @Test
   void aWriteWhosePathsTheLastReleaseShortened() throws Exception {
     create("t.paths", "v list<list<struct<a int>>>");
-    String rescue =
-        """
-        {"requirements": [], "updates": [
-          {"action": "set-properties", "updates": {"firth.unknown-fields": "rescue"}}]}
-        """;
-    assertThat(cluster.send(0, "POST", "/iceberg/v1/namespaces/t/tables/paths", rescue).status())
-        .isEqualTo(200);
+    cluster.set("t", "paths", "firth.unknown-fields", "rescue");
     assertThat(post("t.paths", "[[{}]], \"_rescued\": \"{\\\"v[0].u\\\":1}\"")).isEqualTo("new");
 
     assertThat(post("t.paths", "[[{\"u\":1}]]")).isEqualTo("duplicate");

@@ -1,0 +1,23 @@
+# Three true repeats are refused, and a refused write can add columns
+
+**Found by** reading, before 0.4.0. They were known issues, and **stay open**. Each was now reproduced, and has a test that is expected to fail. None loses or doubles a row. The options were reasoned about, and none was built.
+
+## Repeats
+
+A table keeps a digest of each write's rows, and compares a repeat by making that digest again. In these cases the repeat lacks what the digest was made of:
+
+| Repeat | What it lacks | Test |
+|---|---|---|
+| An encoded `float`, after a first try with a `double` | 29 bits of each value | `TrueRetriesTest.anEncodedFloatAfterItsDouble` |
+| Rows that the sender grouped anew after a doubling | How the rows of two new buckets were interleaved | `rowsThatTheSenderGroupedAnewAfterADoubling` |
+| One under an ID of 0.1.0, whose rows are gone | Nothing, but there is no digest either | `FirstReleaseIdsTest` |
+
+A digest of rounded values, or one that ignores the order of keys, would settle the first two for new writes. It would change the meaning of a stored field, and the first would take other rows for a duplicate. A second digest would change the layout of the files of IDs.
+Searching the table for the rows, as for IDs of 0.1.0, works only while they are there, and would make every reused ID cost such a search. Nothing can settle the third.
+
+## Columns
+
+Rows are logged in a schema, so their columns must be committed first. Whatever then refuses the write, such as a rate, a full owner or a crash, leaves the columns. Dropping them again could drop another writer's values.
+Only one atomic step over the table's head and a bucket's log would end this, and the store has none. `AddedColumnsTest` shows it with a rate.
+
+For the same reason, a schema change whose owners are not all told within 15 s stands, and gets 500. To an Iceberg client that means "outcome unknown", which is true. Answering 200 would promise that no owner still takes the old schema.
