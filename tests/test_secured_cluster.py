@@ -1,13 +1,17 @@
 """Stock clients against real processes that use TLS and tokens."""
 
 import json
+import re
 import shutil
+import ssl
 import subprocess
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+from urllib.error import HTTPError
+from urllib.request import Request, urlopen
 
 import pyarrow as pa
 import pytest
@@ -106,6 +110,54 @@ def test_a_robot_writes_and_a_reader_reads_and_no_secret_shows(secured: Secured)
     shown += [str(table.config), table.metadata.model_dump_json()]
     for secret in [SECRET, token, secured.cluster.store["secret_key"]]:
         assert not any(secret in text for text in shown)
+
+
+def test_a_change_is_logged_before_it_is_made_and_with_its_outcome(secured: Secured) -> None:
+    headers = {"Authorization": "Bearer " + secured.token("admin", "--subject", "audited")}
+    trust = ssl.create_default_context(cafile=secured.certificate)
+
+    def send(method: str, path: str, body: object = None) -> int:
+        data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+        request = Request(secured.cluster.nodes[0].http + path, data, headers, method=method)
+        try:
+            answer = urlopen(request, timeout=60, context=trust)
+        except HTTPError as refusal:
+            answer = refusal
+        with answer:
+            return int(answer.status)
+
+    space = "/iceberg/v1/namespaces/audit"
+    column = {"id": 1, "name": "robot", "type": "string", "required": False}
+    table = {"name": "t", "schema": {"type": "struct", "fields": [column]}}
+    commit = b'{"requirements": [], "updates": [{"action": "set-properties", "updates": %s}]}'
+    statuses = [
+        send("POST", "/iceberg/v1/namespaces", {"namespace": ["audit"]}),
+        send("POST", f"{space}/properties", {"updates": {"a": "b"}}),
+        send("POST", f"{space}/tables", {**table, "stage-create": True}),
+        send("POST", f"{space}/tables", {**table, "stage-create": "True"}),
+        send("POST", f"{space}/tables/t", commit % b'{"a": "\xe9"}'),
+        send("POST", f"{space}/tables/t", commit % b'{"a": "b"}' + b" x"),
+        send("POST", f"{space}/tables/t", commit % b'{"a": "b"}'),
+        send("PUT", "/api/tables/audit.t/erasures/e", {"where": ["nothing=1"]}),
+        send("DELETE", "/api/access/revocations/key/nobody"),
+        send("DELETE", space),
+        send("DELETE", f"{space}/tables/t?purgeRequested=true"),
+    ]
+
+    assert statuses == [200, 200, 200, 200, 400, 400, 200, 400, 200, 409, 204]
+    logs = "".join(log.read_text() for log in secured.folder.glob("**/logs/node-*.log"))
+    lines = [json.loads(line) for line in re.findall('AuditLog - (.*"audited".*)', logs)]
+    assert [line["outcome"] for line in lines[::2]] == ["begun"] * 8
+    assert [[*line.values()][:-2] for line in lines[1::2]] == [
+        ["create namespace", "audit", "done"],
+        ["update namespace", "audit", "done"],
+        ["create table", "audit.t", "done"],
+        ["update table", "audit.t", ["set-properties"], "done"],
+        ["erase", "audit.t", ["e"], "refused"],
+        ["undo revocation", "key nobody", "done"],
+        ["drop namespace", "audit", "refused"],
+        ["drop table", "audit.t", ["purge"], "done"],
+    ]
 
 
 def test_followers_need_the_scope_read(secured: Secured) -> None:

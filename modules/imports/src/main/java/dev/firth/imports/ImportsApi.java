@@ -101,7 +101,7 @@ final class ImportsApi implements ApiHandler {
       case "GET /*/inputs" -> onPlan(request, p -> inputs(p, request.query().get("page")));
       case "POST /*/input-pages" -> putPage(request);
       case "POST /*/loaded-files" -> loadedFiles(request);
-      case "POST /*/commit" -> onPlan(request, p -> commit(p, commitOptions(p, request)));
+      case "POST /*/commit" -> onPlan(request, p -> auditedCommit(p, request));
       case "POST /*/amend" -> onPlan(request, p -> amend(p, request));
       case "PUT /*/parts/*/bad-rows" ->
           onPlan(request, p -> putBadRows(p, p.part(path.get(2)), request));
@@ -415,6 +415,13 @@ final class ImportsApi implements ApiHandler {
           "'files' must be an array of URIs, absolute paths, or objects with a 'uri'");
     }
     return named;
+  }
+
+  private CompletableFuture<ObjectNode> auditedCommit(Plan plan, ApiRequest request) {
+    ImportCommits.Options options = commitOptions(plan, request);
+    String table = plan.request().tableName().toString();
+    request.audit().changing("commit import", table, List.of(id(request)));
+    return commit(plan, options);
   }
 
   private static ImportCommits.Options commitOptions(Plan plan, ApiRequest request) {

@@ -7,15 +7,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.server.TestCluster.Reply;
+import dev.firth.tables.head.Keys;
 import dev.firth.wire.Limits;
+import dev.firth.wire.TableName;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.IcebergBuild;
 import org.apache.iceberg.rest.RESTUtil;
@@ -255,6 +261,30 @@ class HttpTest {
       cluster.awaitBodyBytes(bytes -> bytes >= 20_000);
     }
     cluster.awaitBodyBytes(bytes -> bytes == 0);
+  }
+
+  @Test
+  void countsParsedQuestionsAndPositionsWhileTheyWaitForTheStore() throws Exception {
+    String offsets =
+        IntStream.range(0, 5000).mapToObj(n -> "\"" + n + "\":0").collect(Collectors.joining(","));
+    Map<String, String> bodies =
+        Map.of(
+            "written", "{\"key\": \"r\", \"ids\": [" + "\"a\",".repeat(9999) + "\"a\"]}",
+            "rows", "{\"offsets\": {" + offsets + "}}");
+    for (Map.Entry<String, String> body : bodies.entrySet()) {
+      CompletableFuture<Void> store = new CompletableFuture<>();
+      // No node can have this table in a cache.
+      var _ = cluster.holdReads(Keys.head(TableName.parse("fleet.awaited")), store);
+      String path = "/api/tables/fleet.awaited/" + body.getKey();
+      var reply = new FutureTask<>(() -> cluster.send(0, "POST", path, body.getValue()));
+      Thread.startVirtualThread(reply);
+
+      cluster.awaitBodyBytes(bytes -> bytes > 600_000);
+
+      store.complete(null);
+      assertThat(reply.get().status()).isEqualTo(404);
+      cluster.awaitBodyBytes(bytes -> bytes == 0);
+    }
   }
 
   @Test

@@ -93,11 +93,7 @@ public final class CreateTopicsApi {
     }
     return createNamespace(List.of(name.namespace().split("\\.", -1)), caller)
         .thenCompose(_ -> call("POST", table, caller, namespace, "tables"))
-        .thenAccept(
-            answer -> {
-              audit(answer, caller, "create table", topic.name());
-              requireSuccess(answer);
-            });
+        .thenAccept(CreateTopicsApi::requireSuccess);
   }
 
   /** Kafka's own settings are about its files and replicas, and mean nothing here. */
@@ -129,26 +125,16 @@ public final class CreateTopicsApi {
         ? Futures.done()
         : createNamespace(levels.subList(0, levels.size() - 1), caller)
             .thenCompose(_ -> call("POST", Map.of("namespace", levels), caller))
-            .thenAccept(
-                answer -> audit(answer, caller, "create namespace", String.join(".", levels)));
+            .thenAccept(_ -> {});
   }
 
   private CompletableFuture<ApiResponse> call(
       String method, Map<String, Object> body, Caller caller, String... belowNamespaces) {
     List<String> path =
         Stream.concat(Stream.of("v1", "namespaces"), Stream.of(belowNamespaces)).toList();
-    return services
-        .node()
-        .catalog()
-        .handle(new ApiRequest(method, path, Map.of(), Map.of(), Json.write(body), caller));
-  }
-
-  private static void audit(ApiResponse answer, Caller caller, String action, String target) {
-    if (answer.status() / 100 == 2) {
-      AuditLog.done(caller, action, target, List.of());
-    } else if (answer.status() / 100 == 5) {
-      AuditLog.inDoubt(caller, action, target, List.of());
-    }
+    ApiRequest request = new ApiRequest(method, path, Map.of(), Map.of(), Json.write(body), caller);
+    return AuditLog.around(
+        caller, audit -> services.node().catalog().handle(request.withAudit(audit)));
   }
 
   private static void requireSuccess(ApiResponse answer) {

@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
  * @param abandoned whether the client has hung up by now. Any thread may ask.
  * @param freeRoom frees the room that the parsed body takes, which is otherwise held until the
  *     answer. It is for a handler that waits long, and bounds that memory itself.
+ * @param audit must be told of what the handler changes
  */
 public record ApiRequest(
     String method,
@@ -21,7 +22,8 @@ public record ApiRequest(
     byte[] body,
     Access access,
     BooleanSupplier abandoned,
-    Runnable freeRoom) {
+    Runnable freeRoom,
+    Audit audit) {
   public ApiRequest(
       String method,
       List<String> path,
@@ -30,7 +32,7 @@ public record ApiRequest(
       byte[] body,
       Access access,
       BooleanSupplier abandoned) {
-    this(method, path, query, headers, body, access, abandoned, () -> {});
+    this(method, path, query, headers, body, access, abandoned, () -> {}, (_, _, _) -> {});
   }
 
   public ApiRequest(
@@ -44,6 +46,10 @@ public record ApiRequest(
   }
 
   public ApiRequest withFreeRoom(Runnable action) {
-    return new ApiRequest(method, path, query, headers, body, access, abandoned, action);
+    return new ApiRequest(method, path, query, headers, body, access, abandoned, action, audit);
+  }
+
+  public ApiRequest withAudit(Audit log) {
+    return new ApiRequest(method, path, query, headers, body, access, abandoned, freeRoom, log);
   }
 }

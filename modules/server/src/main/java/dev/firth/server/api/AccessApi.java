@@ -79,17 +79,20 @@ public final class AccessApi {
   private Router.Endpoint change(String action, Edit edit) {
     return (request, caller, io) -> {
       Selector selector = new Selector(kindOf(request.path().getFirst()), request.path().get(1));
-      return answer(
-              caller, io, rules -> rules.change(old -> edit.apply(old, selector, request.body())))
-          .thenApply(
-              response -> {
-                List<String> details =
-                    request.body().length == 0
-                        ? List.of()
-                        : List.of(new String(request.body(), UTF_8));
-                AuditLog.done(caller, action, String.join(" ", request.path()), details);
-                return response;
-              });
+      caller.require(Scope.ADMIN, null);
+      // This refuses a malformed rule before its text is logged.
+      var _ = edit.apply(AccessRules.NONE, selector, request.body());
+      List<String> details =
+          request.body().length == 0 ? List.of() : List.of(new String(request.body(), UTF_8));
+      return AuditLog.around(
+          caller,
+          audit -> {
+            audit.changing(action, String.join(" ", request.path()), details);
+            return answer(
+                caller,
+                io,
+                rules -> rules.change(old -> edit.apply(old, selector, request.body())));
+          });
     };
   }
 

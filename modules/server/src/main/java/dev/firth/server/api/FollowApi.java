@@ -106,14 +106,18 @@ final class FollowApi {
     return Futures.enter(
         loop::admit,
         () ->
-            inTable(
-                    name,
-                    position.tableUuid(),
-                    position.stamp(),
-                    known ->
-                        withBuckets(known, position)
-                            .thenCompose(reader::withStarts)
-                            .thenCompose(read))
+            budget
+                .during(
+                    position.bytes(),
+                    () ->
+                        inTable(
+                            name,
+                            position.tableUuid(),
+                            position.stamp(),
+                            known ->
+                                withBuckets(known, position)
+                                    .thenCompose(reader::withStarts)
+                                    .thenCompose(read)))
                 .thenCompose(
                     found -> {
                       caller.require(Scope.READ, name);

@@ -22,6 +22,9 @@ record FollowerPosition(
     @Nullable String tableUuid, @Nullable String stamp, Map<Integer, @Nullable Long> offsets) {
   private static final int MAX_BYTES = 64 * Limits.BUCKETS;
 
+  /** What a bucket's offset takes here, and in the copies that a read makes. */
+  private static final long OFFSET_BYTES = 160;
+
   static FollowerPosition parse(byte[] json) {
     if (json.length > MAX_BYTES) {
       throw new FirthException(
@@ -36,6 +39,11 @@ record FollowerPosition(
           ErrorCode.INVALID, "'offsets' must map buckets to offsets, as in {\"0\": 17}");
     }
     return position;
+  }
+
+  /** The memory that it takes while it is read from. */
+  long bytes() {
+    return OFFSET_BYTES * offsets.size();
   }
 
   int lastBucket() {

@@ -1,7 +1,5 @@
 package dev.firth.server.api;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.firth.node.Node;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
@@ -96,15 +94,19 @@ public final class Routes {
   private void addTables(Intake intake) {
     TableApi tables = new TableApi(loop, node, intake.targets(), () -> reports.latest().members());
     router.add("POST", "/api/tables/*/writes", new WriteApi(intake));
-    json(
+    router.add(
         "GET",
         "/api/tables",
-        (sent, caller) ->
-            reads.run(Reads.Kind.OTHER, List.of(), sent, () -> tables.list(sent, caller)));
+        (request, caller, io) -> read(List.of(), request, io, () -> tables.list(request, caller)));
     json("GET", "/api/tables/*", tables::describe);
     json("GET", "/api/tables/*/buckets", tables::buckets);
-    Router.Endpoint erasures = (request, caller, _) -> erasures(request, caller);
-    router.add("GET", "/api/tables/*/erasures", erasures);
+    Router.Endpoint erasures = audited((request, caller, _) -> erasures(request, caller));
+    router.add(
+        "GET",
+        "/api/tables/*/erasures",
+        (request, _, _) ->
+            reads.run(
+                Reads.Kind.OTHER, request.path(), request, () -> node.erasures().handle(request)));
     List.of("GET", "PUT", "DELETE")
         .forEach(method -> router.add(method, "/api/tables/*/erasures/*", erasures));
     json(
@@ -114,35 +116,37 @@ public final class Routes {
           caller.requireAny(TableName.parse(request.path().getFirst()));
           return bodies
               .measure(request.body(), 1, QUESTION_BYTES)
-              .thenCompose(_ -> tables.written(request, caller));
+              .thenCompose(
+                  bytes -> intake.budget().during(bytes, () -> tables.written(request, caller)));
         });
   }
 
   private void addFollowers(FollowApi follow) {
     router.add("GET", "/api/tables/*/buckets/*/rows", follow::rows);
     router.add("POST", "/api/tables/*/rows", follow::rowsOfMany);
-    json(
+    router.add(
         "GET",
         "/api/tables/*/offsets",
-        (request, caller) -> {
+        (request, caller, io) -> {
           TableName name = FollowApi.readable(request, caller);
-          return reads.run(
-              Reads.Kind.OTHER, request.path(), request, () -> follow.offsets(request, name));
+          return read(request.path(), request, io, () -> follow.offsets(request, name));
         });
   }
 
   /** The audit line leaves out the condition, which may be personal data. */
   private CompletableFuture<ApiResponse> erasures(ApiRequest request, Caller caller) {
-    return Futures.enter(loop, () -> node.erasures().handle(request))
-        .thenApply(
-            answer -> {
-              if (request.method().matches("PUT|DELETE")) {
-                String action = request.method().equals("PUT") ? "erase" : "cancel erasure";
-                AuditLog.done(
-                    caller, action, request.path().getFirst(), List.of(request.path().getLast()));
-              }
-              return answer;
-            });
+    if (request.method().matches("PUT|DELETE")) {
+      TableName table = TableName.parse(request.path().getFirst());
+      caller.require(Scope.ADMIN, table);
+      String action = request.method().equals("PUT") ? "erase" : "cancel erasure";
+      request.audit().changing(action, table.toString(), List.of(request.path().getLast()));
+    }
+    return Futures.enter(loop, () -> node.erasures().handle(request));
+  }
+
+  private static Router.Endpoint audited(Router.Endpoint endpoint) {
+    return (request, caller, io) ->
+        AuditLog.around(caller, audit -> endpoint.handle(request.withAudit(audit), caller, io));
   }
 
   private void addStatus(ClusterSurvey survey, Metrics metrics) {
@@ -154,23 +158,23 @@ public final class Routes {
         "/metrics",
         (_, caller, io) -> {
           caller.require(Scope.READ, null);
-          return metrics.scrape(io);
+          return Futures.enter(loop, () -> inTurn(() -> metrics.scrape(io)));
         });
-    json(
+    router.add(
         "GET",
         "/api/status",
-        (_, caller) -> {
+        (_, caller, io) -> {
           caller.require(Scope.READ, null);
-          return completedFuture(node.status());
+          return Futures.enter(loop, () -> inTurn(() -> printNow(node.status(), io)));
         });
-    json(
+    router.add(
         "GET",
         "/api/cluster",
-        (request, caller) -> {
+        (request, caller, io) -> {
           caller.require(Scope.READ, null);
           int from = firstNode(request);
           String filter = request.query().getOrDefault("filter", "");
-          return reads.run(Reads.Kind.OTHER, List.of(), request, () -> survey.take(from, filter));
+          return read(List.of(), request, io, () -> survey.take(from, filter));
         });
   }
 
@@ -205,7 +209,7 @@ public final class Routes {
     router.add(
         "*",
         pattern,
-        AuditedCalls.around(
+        audited(
             (sent, caller, _) -> {
               boolean isRead = sent.method().equals("GET") || sent.method().equals("HEAD");
               // The handler words the refusal, and gets nothing to parse before that.
@@ -244,7 +248,9 @@ public final class Routes {
         sent.headers(),
         new byte[0],
         sent.access(),
-        sent.abandoned());
+        sent.abandoned(),
+        sent.freeRoom(),
+        sent.audit());
   }
 
   /** Adds an action that runs on the loop, and whose result is sent as JSON. */
@@ -259,12 +265,26 @@ public final class Routes {
             .thenComposeAsync(result -> print(result, io), loop);
   }
 
-  /** A burst's answers are ready together, and count against the budget only once they are sent. */
+  /** A read keeps its turn until it is printed, so that results cannot pile up. */
+  private CompletableFuture<ApiResponse> read(
+      List<String> about, ApiRequest request, Executor io, Supplier<CompletableFuture<?>> work) {
+    return reads.run(
+        Reads.Kind.OTHER,
+        about,
+        request,
+        () -> work.get().thenComposeAsync(result -> print(result, io), loop));
+  }
+
   private CompletableFuture<ApiResponse> print(Object result, Executor io) {
-    return printing.run(
-        1,
-        () ->
-            Futures.callOn(io, () -> ApiResponse.json(200, result))
-                .whenCompleteAsync((_, _) -> {}, loop));
+    return inTurn(() -> printNow(result, io));
+  }
+
+  private static CompletableFuture<ApiResponse> printNow(Object result, Executor io) {
+    return Futures.callOn(io, () -> ApiResponse.json(200, result));
+  }
+
+  /** A burst's answers are ready together, and count against the budget only once they are sent. */
+  private CompletableFuture<ApiResponse> inTurn(Supplier<CompletableFuture<ApiResponse>> answer) {
+    return printing.run(1, () -> answer.get().whenCompleteAsync((_, _) -> {}, loop));
   }
 }

@@ -25,6 +25,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.TableName;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,6 +73,9 @@ final class TableApi {
   /** Each revision is printed once, and off the loop, as a fleet may ask for it all at once. */
   private final Map<Compiled, CompletableFuture<Printed>> printed = new WeakHashMap<>();
 
+  /** Earlier schemas are too large to keep, so only the callers that ask together share them. */
+  private final Map<Compiled, CompletableFuture<List<RawValue>>> printingEarlier = new HashMap<>();
+
   private final Loop loop;
   private final Node node;
   private final Targets targets;
@@ -100,7 +104,7 @@ final class TableApi {
                     .computeIfAbsent(target.compiled(), _ -> loop.compute(() -> print(target)))
                     .thenCombine(
                         withEarlier
-                            ? loop.compute(() -> printEarlier(target))
+                            ? earlier(target)
                             : CompletableFuture.completedFuture(List.<RawValue>of()),
                         (text, earlier) -> describe(target, text, earlier)));
   }
@@ -109,6 +113,13 @@ final class TableApi {
     StreamLayout layout = target.table().layout();
     return new Printed(
         printSchema(target), new RawValue(PartitionSpecParser.toJson(layout.spec())));
+  }
+
+  private CompletableFuture<List<RawValue>> earlier(Target target) {
+    CompletableFuture<List<RawValue>> text =
+        printingEarlier.computeIfAbsent(
+            target.compiled(), _ -> loop.compute(() -> printEarlier(target)));
+    return text.whenComplete((_, _) -> printingEarlier.remove(target.compiled(), text));
   }
 
   private static List<RawValue> printEarlier(Target target) {

@@ -14,7 +14,7 @@ public record AccessRules(
     int format, long counter, String nonce, List<Revocation> revocations, List<Rate> rates) {
   private static final int FORMAT = 1;
   private static final int MAX_NAME_LENGTH = 256;
-  static final AccessRules NONE = new AccessRules(FORMAT, 0, "", List.of(), List.of());
+  public static final AccessRules NONE = new AccessRules(FORMAT, 0, "", List.of(), List.of());
 
   /** As the name of a rate, it stands for each key or namespace that has no rate of its own. */
   static final String EACH = "*";

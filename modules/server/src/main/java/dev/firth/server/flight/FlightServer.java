@@ -127,7 +127,7 @@ public final class FlightServer {
       @Override
       public ChannelHandler newHandler(GrpcHttp2ConnectionHandler handler) {
         Arrivals.watch(handler, budget);
-        return usual.get().newHandler(handler);
+        return UnfinishedFrames.before(usual.get().newHandler(handler), budget);
       }
 
       @Override

@@ -23,6 +23,16 @@ final class Body {
     this.claim = claim;
   }
 
+  /** Also counts the request's URL and headers, which are kept for as long. */
+  void addHead(long headBytes) {
+    claim.grow(headBytes);
+  }
+
+  /** See {@link BodyBudget.Claim#awaitClient}. */
+  void awaitClient(boolean awaits) {
+    claim.awaitClient(awaits);
+  }
+
   void append(ByteBuf chunk) {
     int count = chunk.readableBytes();
     requireSize((long) size + count);

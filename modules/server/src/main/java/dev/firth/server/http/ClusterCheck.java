@@ -1,6 +1,7 @@
 package dev.firth.server.http;
 
 import dev.firth.runtime.Futures;
+import dev.firth.server.net.BodyBudget;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
@@ -18,6 +19,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Gives a connection's answers the cluster's {@link ClusterTag}, and refuses a request that has
@@ -25,13 +27,17 @@ import java.util.concurrent.CompletableFuture;
  */
 final class ClusterCheck extends ChannelDuplexHandler {
   private final ClusterTag tag;
+  private final ResponseQueue responses;
+  private final BodyBudget budget;
 
   /** What has arrived since the request that is being checked, with that. */
   private final Queue<Object> held = new ArrayDeque<>(0);
 
   private boolean refused;
 
-  ClusterCheck(ClusterTag tag) {
+  ClusterCheck(ClusterTag tag, ResponseQueue responses, BodyBudget budget) {
+    this.responses = responses;
+    this.budget = budget;
     this.tag = tag;
   }
 
@@ -45,38 +51,37 @@ final class ClusterCheck extends ChannelDuplexHandler {
         && request.headers().get(Frames.CLUSTER_HEADER) instanceof String given
         && !tag.isKnown(given)) {
       held.add(request);
-      await(context, request, tag.check(given));
+      await(context, request, () -> tag.check(given));
     } else if (message instanceof HttpRequest request
         && !tag.whenJoined().isDone()
         && Frames.PROTOCOL.equals(request.headers().get(HttpHeaderNames.UPGRADE))) {
       // A stream is told the tag only once, and one that names only the place would suit a copy.
       held.add(request);
-      await(context, request, tag.whenJoined());
+      await(context, request, tag::whenJoined);
     } else {
       context.fireChannelRead(message);
     }
   }
 
   private void await(
-      ChannelHandlerContext context, HttpRequest request, CompletableFuture<Void> checked) {
-    boolean wasReading = context.channel().config().isAutoRead();
-    context.channel().config().setAutoRead(false);
+      ChannelHandlerContext context, HttpRequest request, Supplier<CompletableFuture<Void>> check) {
+    responses.hold(true);
     Futures.logFailure(
-        checked.handleAsync(
-            (_, error) -> {
-              if (wasReading) {
-                context.channel().config().setAutoRead(true);
-              }
-              refused = error != null || !context.channel().isActive();
-              Queue<Object> arrived = new ArrayDeque<>(held);
-              held.clear();
-              arrived.forEach(message -> channelRead(context, message));
-              if (refused) {
-                refuse(context, request);
-              }
-              return null;
-            },
-            context.executor()),
+        budget
+            .during(RequestDecoder.bytesOf(request), check)
+            .handleAsync(
+                (_, error) -> {
+                  responses.hold(false);
+                  refused = error != null || !context.channel().isActive();
+                  Queue<Object> arrived = new ArrayDeque<>(held);
+                  held.clear();
+                  arrived.forEach(message -> channelRead(context, message));
+                  if (refused) {
+                    refuse(context, request);
+                  }
+                  return null;
+                },
+                context.executor()),
         "Checking a request's cluster");
   }
 

@@ -33,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one connection's requests. Whatever the headers can refuse is refused before the body. */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  /**
+   * One such head is part of what a connection is counted for, so probes and scrapes are served
+   * even when the budget is spent.
+   */
+  private static final long USUAL_HEAD_BYTES = 2_500;
+
   /** A request whose body is arriving. */
   private record Incoming(
       HttpRequest head,
@@ -114,7 +120,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void read(ChannelHandlerContext context, HttpObject message) {
     if (message.decoderResult().isFailure()) {
       throw new FirthException(
-          ErrorCode.INVALID, "The request is not valid HTTP, or its headers are too long");
+          ErrorCode.INVALID,
+          "The request is not valid HTTP, or its headers are too long or too many");
     }
     if (message instanceof HttpRequest head) {
       begin(context, head);
@@ -186,6 +193,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     Incoming request =
         new Incoming(head, route, route.endpoint(), caller, body, calls.begin(route.endpoint()));
     incoming = request;
+    long headBytes = RequestDecoder.bytesOf(head);
+    if (length != 0 || !responses.isEmpty() || headBytes > USUAL_HEAD_BYTES) {
+      body.addHead(headBytes);
+    }
     CompletableFuture<Router.Endpoint> turn =
         length != 0 && route.endpoint() instanceof Router.Upload upload
             ? upload.awaitTurn(route.arguments(), headers, length, caller, context.executor())
@@ -200,6 +211,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void await(CompletableFuture<Router.Endpoint> turn, Incoming request) {
     HttpRequest head = request.head();
     responses.hold(true);
+    request.body().awaitClient(false);
     Futures.on(
         turn,
         endpoint -> {
@@ -212,6 +224,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                     request.caller(),
                     request.body(),
                     request.call());
+            request.body().awaitClient(true);
             invite(head);
           }
           responses.hold(false);

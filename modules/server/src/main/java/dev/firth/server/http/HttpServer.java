@@ -82,20 +82,14 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
       channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
     }
     RequestDecoder decoder = new RequestDecoder(channel, budget);
+    ResponseQueue responses = new ResponseQueue(channel, decoder, budget);
     channel
         .pipeline()
         .addLast(
             new IdleStateHandler(0, 0, IDLE_S),
             new HttpResponseEncoder(),
             decoder,
-            new ClusterCheck(tag),
-            new HttpConnection(
-                router,
-                upgrades,
-                gate,
-                budget,
-                leaving,
-                calls,
-                new ResponseQueue(channel, decoder, budget)));
+            new ClusterCheck(tag, responses, budget),
+            new HttpConnection(router, upgrades, gate, budget, leaving, calls, responses));
   }
 }

@@ -35,6 +35,7 @@ final class ResponseQueue {
 
     void fill(FullHttpResponse value) {
       response = value;
+      unreadBytes += bytesOf(value);
       closing |= !HttpUtil.isKeepAlive(value);
       sendReady();
     }
@@ -99,8 +100,7 @@ final class ResponseQueue {
   private void sendReady() {
     for (Slot next = slots.peek(); next != null && next.response != null; next = slots.peek()) {
       owed -= slots.remove().weight;
-      long bytes = HEAD_BYTES + next.response.content().readableBytes();
-      unreadBytes += bytes;
+      long bytes = bytesOf(next.response);
       boolean last = !HttpUtil.isKeepAlive(next.response);
       ChannelFuture sent = channel.write(next.response).addListener(_ -> sent(bytes));
       if (last) {
@@ -112,6 +112,10 @@ final class ResponseQueue {
     flushing = false;
     charge();
     pace();
+  }
+
+  private static long bytesOf(FullHttpResponse response) {
+    return HEAD_BYTES + response.content().readableBytes();
   }
 
   private void sent(long bytes) {

@@ -146,23 +146,34 @@ public final class SchemaEvolution {
                     loaded.status() != 200
                         ? completedFuture(loaded)
                         : loop.compute(() -> commitOf(target, wider, loaded))
-                            .thenCompose(body -> call("POST", table, body)))
-            .thenApply(answer -> isChanged(target, wider, answer, caller));
+                            .thenCompose(body -> commit(table, body, added(target, wider), caller)))
+            .thenApply(answer -> isChanged(target, wider, answer));
     commits.put(table, commit);
     return commit.whenComplete((_, _) -> commits.remove(table));
   }
 
-  private static boolean isChanged(Target target, Schema wider, ApiResponse answer, Caller caller) {
+  private CompletableFuture<ApiResponse> commit(
+      TableRef table, byte[] body, List<String> added, Caller caller) {
+    return AuditLog.around(
+        caller,
+        audit -> {
+          audit.changing("add columns", table.name().toString(), added);
+          return call("POST", table, body);
+        });
+  }
+
+  private static List<String> added(Target target, Schema wider) {
     Set<String> added = new TreeSet<>(wider.idToName().values());
     target.schema().schema().idToName().values().forEach(added::remove);
-    if (answer.status() == 200) {
-      AuditLog.done(
-          caller, "add columns", target.table().ref().name().toString(), List.copyOf(added));
-    } else if (answer.status() == ErrorCode.INVALID.httpStatus()
+    return List.copyOf(added);
+  }
+
+  private static boolean isChanged(Target target, Schema wider, ApiResponse answer) {
+    if (answer.status() == ErrorCode.INVALID.httpStatus()
         || answer.status() == ErrorCode.TOO_LARGE.httpStatus()) {
       LOG.warn(
           "The columns {} cannot be added to {}: {}",
-          added,
+          added(target, wider),
           target.table().ref(),
           new String(answer.body(), UTF_8));
       return false;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 
 /** What became of the writes that clients sent to this node. Safe for any thread. */
 public final class WriteStats {
@@ -20,6 +21,9 @@ public final class WriteStats {
 
   private static final int MAX_TEXT = 1_000;
   private static final long KEPT_MS = 3_600_000;
+
+  /** A refused name becomes a metric's label, whose format escapes only line feeds. */
+  private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
 
   /** A table's refusals with one code, and the time and the message of the latest. */
   public record Refused(
@@ -69,7 +73,7 @@ public final class WriteStats {
   }
 
   public void refused(String table, ErrorCode code, String message) {
-    Key key = new Key(shortened(table), code);
+    Key key = new Key(CONTROL.matcher(shortened(table)).replaceAll("?"), code);
     if (refusals.size() >= MAX_ENTRIES && !refusals.containsKey(key)) {
       key = new Key(NO_TABLE, code);
     }

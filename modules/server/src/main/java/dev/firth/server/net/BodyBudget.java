@@ -2,6 +2,7 @@ package dev.firth.server.net;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.HeapBudget;
 import dev.firth.runtime.MemoryUse;
 import dev.firth.wire.ErrorCode;
@@ -10,9 +11,11 @@ import dev.firth.wire.Limits;
 import dev.firth.wire.Timeouts;
 import java.util.Comparator;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +87,15 @@ public final class BodyBudget {
   /** A claim that begins by waiting on its client. Any thread may run {@code hangUp}. */
   public Claim openFor(Runnable hangUp) {
     return new Claim(hangUp);
+  }
+
+  /** Holds so many bytes until some work has ended. Fails with {@link #full} before it starts. */
+  public <T> CompletableFuture<T> during(long bytes, Supplier<CompletableFuture<T>> work) {
+    Claim claim = open();
+    return Futures.done()
+        .thenRun(() -> claim.grow(bytes))
+        .thenCompose(_ -> work.get())
+        .whenComplete((_, _) -> claim.release());
   }
 
   public static FirthException full() {
@@ -178,7 +190,7 @@ public final class BodyBudget {
     private synchronized void growBelow(long ceiling, long bytes) {
       if (evicted
           || used.get() + bytes > ceiling
-          || (held + bytes > HeapBudget.SMALL_BYTES && !heap.hasRoom(use, bytes))) {
+          || (held + bytes > HeapBudget.SMALL_BYTES && !heap.hasRoomToGrow(use, held, bytes))) {
         throw full();
       }
       add(bytes);

@@ -58,6 +58,7 @@ public final class Connections {
     private final boolean inLobby;
     private final Runnable hangUp;
     private volatile long usedAtMs = clock.getAsLong();
+    private long keptBytes;
     private boolean given;
     private boolean optional;
     private boolean evicted;
@@ -78,6 +79,18 @@ public final class Connections {
     /** Notes that its holder has made a request that it had the right to make. */
     public void used() {
       usedAtMs = clock.getAsLong();
+    }
+
+    /** Counts so many bytes beyond the usual as its holder's, if there is room for them. */
+    public boolean tryKeep(long total) {
+      synchronized (Connections.this) {
+        boolean fits = !given && bytes + total - keptBytes <= limits.bytes();
+        if (fits) {
+          bytes += total - keptBytes;
+          keptBytes = total;
+        }
+        return fits;
+      }
     }
 
     /** Notes that its holder can do without it. Throws {@link #full} if others may need it. */
@@ -123,7 +136,7 @@ public final class Connections {
       if (!given) {
         given = true;
         seats.remove(this);
-        bytes -= ownBytes;
+        bytes -= ownBytes + keptBytes;
         files -= ownFiles;
         waiting -= inLobby ? 1 : 0;
       }

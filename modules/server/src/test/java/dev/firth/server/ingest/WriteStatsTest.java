@@ -11,6 +11,13 @@ class WriteStatsTest {
   private final WriteStats stats = new WriteStats(() -> nowMs);
 
   @Test
+  void aNameLosesItsControlCharacters() {
+    stats.refused("a.\033[2J\rt", ErrorCode.NOT_FOUND, "");
+
+    assertThat(stats.refusals().getFirst().table()).isEqualTo("a.?[2J?t");
+  }
+
+  @Test
   void madeUpNamesAreAllCountedInBoundedMemoryAndThenForgotten() {
     for (int n = 0; n < 5_000; n++) {
       stats.refused("a.t" + n, ErrorCode.NOT_FOUND, "x".repeat(n));

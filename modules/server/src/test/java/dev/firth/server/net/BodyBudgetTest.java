@@ -3,6 +3,8 @@ package dev.firth.server.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.firth.runtime.HeapBudget;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.wire.FirthException;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +45,21 @@ class BodyBudgetTest {
     assertThatThrownBy(() -> dribbling.grow(1)).isInstanceOf(FirthException.class);
     dribbling.release();
     assertThat(budget.used()).isEqualTo(91L * MB + 1_000);
+  }
+
+  @Test
+  void aLoneClaimCanGrowToAnySizeWhileCachesFillTheHeap() {
+    HeapBudget heap = new HeapBudget(480L * MB, () -> nowMs);
+    heap.watch(MemoryUse.TABLES, () -> 300L * MB);
+    BodyBudget shared = new BodyBudget(96L * MB, () -> nowMs, heap, MemoryUse.REQUESTS);
+    BodyBudget.Claim claim = shared.open();
+
+    for (int size = 1; size <= 70; size++) {
+      claim.resize((long) size * MB);
+    }
+
+    assertThat(shared.used()).isEqualTo(70L * MB);
+    assertThatThrownBy(() -> shared.open().grow(2 * MB)).isInstanceOf(FirthException.class);
   }
 
   private BodyBudget.Claim hold(String name, int bytes) {

@@ -1,5 +1,7 @@
 package dev.firth.tables.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
@@ -8,6 +10,10 @@ import dev.firth.runtime.api.ApiResponse;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.rules.SchemaSize;
 import dev.firth.tables.rules.TableRules;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.PartitionSpec;
@@ -32,6 +38,15 @@ final class Bodies {
 
   static JsonNode parse(ApiRequest request) {
     return Json.readRequest(request.body(), ObjectNode.class);
+  }
+
+  /** Replacing a bad byte would store other text than was sent. */
+  static String text(ApiRequest request) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(request.body())).toString();
+    } catch (CharacterCodingException e) {
+      throw new FirthException(ErrorCode.INVALID, "The body is not valid UTF-8", e);
+    }
   }
 
   static Creation creation(JsonNode body) {

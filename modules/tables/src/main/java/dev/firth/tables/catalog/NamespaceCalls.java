@@ -66,6 +66,7 @@ final class NamespaceCalls {
       throw Refusals.badName(name);
     }
     Map<String, String> properties = Bodies.map(body, "properties");
+    request.audit().changing("create namespace", name, List.of());
     return namespaces.create(name, properties, sender).thenApply(_ -> describe(name, properties));
   }
 
@@ -93,6 +94,7 @@ final class NamespaceCalls {
 
   CompletableFuture<ApiResponse> drop(String name, ApiRequest request, Sender sender) {
     request.access().require(Access.Scope.ADMIN, null);
+    request.audit().changing("drop namespace", name, List.of());
     return namespaces.drop(name, sender).thenApply(_ -> Bodies.NO_CONTENT);
   }
 
@@ -104,6 +106,7 @@ final class NamespaceCalls {
     if (!Collections.disjoint(removals, updates.keySet())) {
       throw new UnprocessableEntityException("A property cannot be both updated and removed");
     }
+    request.audit().changing("update namespace", name, List.of());
     return namespaces
         .update(name, updates, removals, sender)
         .thenApply(

@@ -1,6 +1,5 @@
 package dev.firth.tables.catalog;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -25,6 +24,7 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -114,6 +114,7 @@ final class TableCalls {
     request.access().require(Access.Scope.ADMIN, name);
     boolean purge = Boolean.parseBoolean(request.query().get("purgeRequested"));
     String uuid = request.query().get("tableUuid");
+    request.audit().changing("drop table", name.toString(), purge ? List.of("purge") : List.of());
     return (uuid == null
             ? lifecycle.drop(name, purge, request.abandoned(), sender(request).requestId())
             : lifecycle.drop(
@@ -137,6 +138,9 @@ final class TableCalls {
       String namespace, Bodies.Creation creation, ApiRequest request, Sender sender) {
     TableName name = new TableName(namespace, creation.name());
     request.access().require(Access.Scope.ADMIN, name);
+    if (!creation.staged()) {
+      request.audit().changing("create table", name.toString(), List.of());
+    }
     return vacancy(name, sender)
         .thenCompose(
             vacancy ->
@@ -156,7 +160,7 @@ final class TableCalls {
 
   CompletableFuture<ApiResponse> commit(TableName name, ApiRequest request) {
     request.access().require(Access.Scope.ADMIN, name);
-    String json = new String(request.body(), UTF_8);
+    String json = Bodies.text(request);
     Sender sender = sender(request);
 
     // Iceberg's Java library retries cheaply by itself, with checks of its own that must not be
@@ -165,6 +169,11 @@ final class TableCalls {
     return context
         .loop()
         .compute(() -> new OutsideCommit(json))
+        .thenApply(
+            commit -> {
+              request.audit().changing("update table", name.toString(), commit.actions());
+              return commit;
+            })
         .thenCompose(
             commit ->
                 commit.creates()

@@ -29,7 +29,6 @@ import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
-import org.apache.iceberg.util.JsonUtil;
 
 /** A commit by an Iceberg engine: requirements on the table, and updates to its metadata. */
 public final class OutsideCommit {
@@ -37,9 +36,22 @@ public final class OutsideCommit {
   private static final long CLOCK_ERROR_MS = 1_000;
 
   private final UpdateTableRequest request;
+  private final List<String> actions;
 
   public OutsideCommit(String json) {
-    request = TableRules.judge(() -> JsonUtil.parse(json, OutsideCommit::parse));
+    JsonNode body = Json.readRequest(json.getBytes(UTF_8), JsonNode.class);
+    request = TableRules.judge(() -> parse(body));
+    actions =
+        body.path("updates")
+            .valueStream()
+            .map(update -> update.path("action").asText())
+            .distinct()
+            .toList();
+  }
+
+  /** The kinds of its updates, as the request names them. */
+  public List<String> actions() {
+    return actions;
   }
 
   private static UpdateTableRequest parse(JsonNode body) {
