@@ -46,6 +46,19 @@ class FindingInputsTest {
   }
 
   @Test
+  void theParentOfALinkIsThatOfItsTarget(@TempDir Path top) throws IOException {
+    Path bin = Files.createDirectories(top.resolve("release/bin"));
+    Path meant = Files.writeString(top.resolve("release/a.csv"), "new");
+    Files.writeString(top.resolve("a.csv"), "old");
+    String place = Files.createSymbolicLink(top.resolve("bin"), bin) + "/./../a.csv";
+
+    assertThat(inputs.find(List.of(place)))
+        .extracting(InputFile::uri)
+        .containsExactly(meant.toRealPath().toString());
+    assertThat(Inputs.absolute(place)).isEqualTo(meant.toRealPath().toString());
+  }
+
+  @Test
   void anObjectDoesNotHideTheFolderOfItsName() throws IOException {
     put("in/0.csv", "n");
 

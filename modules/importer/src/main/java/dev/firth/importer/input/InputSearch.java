@@ -101,7 +101,7 @@ final class InputSearch {
     if (!Files.exists(given)) {
       throw new NoSuchFileException(given.toString());
     }
-    Path place = given.toAbsolutePath().normalize();
+    Path place = Inputs.absolute(given);
     List<Path> tree;
     try (Stream<Path> walk = Files.walk(place, FileVisitOption.FOLLOW_LINKS)) {
       tree = walk.sorted().toList();

@@ -1,10 +1,13 @@
 package dev.firth.importer.input;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -61,9 +64,21 @@ public final class Inputs {
 
   /** The one spelling of a place, whatever the working directory. */
   public static String absolute(String place) {
-    return onStore(place)
-        ? place.replaceFirst("/$", "")
-        : Path.of(place).toAbsolutePath().normalize().toString();
+    return onStore(place) ? place.replaceFirst("/$", "") : absolute(Path.of(place)).toString();
+  }
+
+  /** Links keep their names, except before "..", which means the parent of a link's target. */
+  static Path absolute(Path given) {
+    Path path = requireNonNull(given.toAbsolutePath().getRoot());
+    try {
+      for (Path name : given.toAbsolutePath()) {
+        boolean leavesLink = name.toString().equals("..") && Files.isSymbolicLink(path);
+        path = (leavesLink ? path.toRealPath() : path).resolve(name).normalize();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return path;
   }
 
   /** Throws unless the file is still the version that was planned. */
