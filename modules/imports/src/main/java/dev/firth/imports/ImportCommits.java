@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
 
 /** Takes an open import whose parts are all there through its checks, and into its table's head. */
@@ -70,6 +71,7 @@ final class ImportCommits {
           open.plan().id(),
           "it has no rows, and would leave the table empty. If that is meant, plan it with expected_rows 0 (firth import --expect-rows 0)");
     }
+    requirePlannedPartitions(open, parts);
     CompletableFuture<Target> started =
         amendments
             .read(open.plan())
@@ -87,6 +89,19 @@ final class ImportCommits {
                 });
     inFlight.put(key, started);
     return started.whenComplete((_, _) -> inFlight.remove(key));
+  }
+
+  /** Workers use the current spec, whose partitions may hold rows that the plan meant to keep. */
+  private static void requirePlannedPartitions(Standing open, List<ImportTables.Part> parts) {
+    List<String> planned = open.plan().partitioning();
+    for (ImportTables.Part part : parts) {
+      PartitionSpec spec = requireNonNull(open.table()).specs().get(part.manifest().specId());
+      if (planned != null && (spec == null || !ImportRules.meaning(spec).equals(planned))) {
+        throw ImportRules.conflict(
+            open.plan().id(),
+            "the table's partition spec has changed since the plan. Abort the import");
+      }
+    }
   }
 
   private CompletableFuture<Target> attempt(

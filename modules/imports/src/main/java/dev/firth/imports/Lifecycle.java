@@ -80,7 +80,8 @@ final class Lifecycle {
       @Nullable PinnedInputs pinned,
       boolean ownsNamespace) {
     Plan wanted =
-        new Plan(Versioned.FORMAT, id, loop.nonce(), loop.wallMs(), request, pinned, true, true);
+        new Plan(
+            Versioned.FORMAT, id, loop.nonce(), loop.wallMs(), request, pinned, true, true, null);
     // The head is read first: a table that this very import has made then comes with its plan.
     return tables
         .read(request.tableName())
@@ -192,7 +193,8 @@ final class Lifecycle {
           "There is no table %s. Give a schema to create it".formatted(head.name()));
     }
     PartitionSpec spec = create == null ? requireNonNull(head.table()).spec() : create.spec();
-    if (plan.request().replace() == PlanRequest.Replace.PARTITIONS && spec.isUnpartitioned()) {
+    boolean byPartition = plan.request().replace() == PlanRequest.Replace.PARTITIONS;
+    if (byPartition && spec.isUnpartitioned()) {
       throw new FirthException(
           ErrorCode.INVALID,
           "Table %s has no partitions. Replace the whole table (firth import --replace)"
@@ -202,7 +204,10 @@ final class Lifecycle {
         .thenCompose(
             _ -> create == null || ownsNamespace ? Futures.done() : requireNamespace(head.name()))
         .thenCompose(_ -> inputs == null ? Futures.done() : pages.store(inputs))
-        .thenCompose(_ -> records.createPlan(plan));
+        .thenCompose(
+            _ ->
+                records.createPlan(
+                    byPartition && create == null ? plan.replacingPartitionsOf(spec) : plan));
   }
 
   private CompletableFuture<Void> requireNamespace(TableName name) {

@@ -1,14 +1,18 @@
 package dev.firth.imports;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.runtime.api.Access;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.ImportTables.NewTable;
+import dev.firth.tables.rules.ImportRules;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     had: saying nothing admits any table, and {@code append: false} admits a streaming one
  * @param safeDefaults false up to 0.4.0, whose reports need no count of rows, and whose plans
  *     without inputs may add to a table that has been loaded
+ * @param partitioning the fields of the spec whose partitions it replaces, if any; null up to 0.4.0
  */
 record Plan(
     int format,
@@ -28,7 +33,8 @@ record Plan(
     PlanRequest request,
     @Nullable PinnedInputs inputs,
     boolean strictAppend,
-    boolean safeDefaults)
+    boolean safeDefaults,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> partitioning)
     implements Versioned {
 
   /**
@@ -68,7 +74,28 @@ record Plan(
   /** Enough to find and show where the import stands, and small whatever was planned. */
   Plan brief() {
     return new Plan(
-        format, id, nonce, createdMs, request.brief(), null, strictAppend, safeDefaults);
+        format,
+        id,
+        nonce,
+        createdMs,
+        request.brief(),
+        null,
+        strictAppend,
+        safeDefaults,
+        partitioning);
+  }
+
+  Plan replacingPartitionsOf(PartitionSpec spec) {
+    return new Plan(
+        format,
+        id,
+        nonce,
+        createdMs,
+        request,
+        inputs,
+        strictAppend,
+        safeDefaults,
+        ImportRules.meaning(spec));
   }
 
   boolean visibleTo(Access access) {

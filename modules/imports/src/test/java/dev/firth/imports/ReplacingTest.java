@@ -119,6 +119,25 @@ class ReplacingTest {
   }
 
   @Test
+  void aPlansPartitionsDoNotGrowWithTheSpec() {
+    jobs.create(BY_DAY);
+    node.ask("PUT night", json("{'table': 'fleet.history', 'parts': 1, " + PARTITIONS + "}"));
+    String coarser =
+        "{'spec-id': 1, 'fields': [{'source-id': 1, 'field-id': 1001, 'name': 'd', 'transform': 'truncate[1]'}]}";
+    node.catalog(
+        "POST",
+        "/fleet/tables/history",
+        json(
+            "{'requirements': [], 'updates': [{'action': 'add-spec', 'spec': %s}, {'action': 'set-default-spec', 'spec-id': -1}]}"
+                .formatted(coarser)));
+    jobs.load("first", "", "tue", "thu");
+    jobs.work("night", 0, "tue");
+
+    refused(() -> node.ask("POST night/commit"), "has changed since the plan");
+    assertThat(jobs.rows()).isEqualTo(2);
+  }
+
+  @Test
   void anImportWithoutRowsEmptiesATableOnlyIfItExpectsNone() {
     jobs.create("");
     jobs.load("first", "", "a");

@@ -65,7 +65,7 @@ public final class ImportRules {
   }
 
   /** All that decides a file's partition, which its fields' names do not. */
-  private static List<String> meaning(PartitionSpec spec) {
+  public static List<String> meaning(PartitionSpec spec) {
     return spec.fields().stream()
         .map(field -> "%d: %s(%d)".formatted(field.fieldId(), field.transform(), field.sourceId()))
         .toList();
