@@ -25,7 +25,7 @@ final class EarlierBatches {
    */
   record Heard(long through, boolean isSure) {}
 
-  private record Acknowledged(long producerId, long through) {}
+  private record Acknowledged(long producerId, long through, int count) {}
 
   /** The epochs in which the connection has refused a batch of any partition for good. */
   private final BitSet refusedEpochs;
@@ -42,7 +42,8 @@ final class EarlierBatches {
   /**
    * Ask this before noting the batch. Clients close a connection whose answers are late, but
    * librdkafka can be set to keep it and ignore them. So the acknowledgements of an ended epoch are
-   * sure only if a refusal explains its end.
+   * sure only if a refusal explains its end. Even then, a batch of several records may have timed
+   * out with its first one, and the others come back.
    */
   Heard heardBefore(Batch.Start batch) {
     if (batch.sequence() != 0) {
@@ -52,12 +53,13 @@ final class EarlierBatches {
       return new Heard(0, true);
     }
     long through = acknowledged.through();
-    return new Heard(through, refusedEpochs.get(ProducerIds.epoch(through)));
+    return new Heard(
+        through, acknowledged.count() == 1 && refusedEpochs.get(ProducerIds.epoch(through)));
   }
 
   void acknowledge(Batch.Start batch, int count) {
     long through = ProducerIds.number(batch.epoch(), (long) batch.sequence() + count);
-    acknowledged = new Acknowledged(batch.producerId(), through);
+    acknowledged = new Acknowledged(batch.producerId(), through, count);
   }
 
   void refuse(Batch.Start batch) {

@@ -140,6 +140,12 @@ class ProduceTest {
       assertThat(send(socket, topic, batch(3, 0, "{}")).errorMessage()).contains("may be stored");
 
       assertThat(send(socket, topic, batch(4, 0, "{}", "{}")).baseOffset()).isEqualTo(2);
+
+      // A request times out with its first record, and the others come back.
+      assertThat(send(socket, topic, batch(4, 2, numbered(0, 2))).baseOffset()).isEqualTo(4);
+      assertThat(send(socket, topic, batch(4, 4, "no JSON")).errorMessage()).contains("JSON");
+      assertThat(send(socket, topic, batch(5, 0, numbered(1, 2))).errorMessage())
+          .contains("may be stored");
     }
   }
 
