@@ -29,6 +29,13 @@ def acknowledge(cluster: DevCluster, write_id: str) -> None:
     eventually(lambda: write(cluster, "test.kept", write_id)[0] == 200 or None, write_id)
 
 
+def put_back(cluster: DevCluster, backup: dict[str, bytes]) -> None:
+    for key in keys(cluster):
+        cluster.filesystem().delete_file(f"{cluster.store['bucket']}/{key}")
+    for key, content in backup.items():
+        put(cluster, key, content)
+
+
 @pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL], ids=["drained", "one instant"])
 def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how: int) -> None:
     with dev_cluster(tmp_path, nodes=1) as cluster:
@@ -56,10 +63,7 @@ def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how
             cluster.firth(*tail)
             writer.write({"robot": "r"}).result()
 
-        for key in keys(cluster):
-            cluster.filesystem().delete_file(f"{cluster.store['bucket']}/{key}")
-        for key, content in backup.items():
-            put(cluster, key, content)
+        put_back(cluster, backup)
 
         with cluster.serving(node.name, port, node.kafka):
             assert cluster.read("test.kept", 3).num_rows == 3
@@ -78,6 +82,28 @@ def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how
                 writer.flush()
             writer.write({"robot": "r"})
             client.close()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="A writer compares only offsets"
+)
+def test_a_writer_notices_a_restore_though_its_offsets_are_refilled(tmp_path: Path) -> None:
+    with dev_cluster(tmp_path, nodes=1) as cluster, firth.Client(cluster.url) as client:
+        client.create_table("test.lost", pa.schema({"robot": pa.string()}), key="robot")
+        writer = client.writer("test.lost")
+        node = cluster.nodes[0]
+        port = int(node.http.rpartition(":")[2])
+        node.stop()
+        backup = {key: get(cluster, key) for key in keys(cluster)}
+        with cluster.serving(node.name, port):
+            writer.write({"robot": "r"}).result()
+
+        put_back(cluster, backup)
+
+        with cluster.serving(node.name, port):
+            client.writer("test.lost").write({"robot": "r"}).result()
+            with pytest.raises(firth.FirthError, match="gone back"):
+                writer.write({"robot": "r"}).result()
 
 
 def three_free_ports() -> int:
