@@ -109,9 +109,9 @@ class DevCluster:
                 process.kill()
 
     @contextlib.contextmanager
-    def restarted(self, node: Node) -> Iterator[None]:
+    def restarted(self, node: Node, settings: Mapping[str, str] | None = None) -> Iterator[None]:
         node.stop()
-        with self.serving(node.name, int(node.http.rpartition(":")[2])):
+        with self.serving(node.name, int(node.http.rpartition(":")[2]), settings=settings):
             yield
 
     def request(

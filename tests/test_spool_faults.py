@@ -4,7 +4,7 @@ The long form is `SPOOL_KILLS=300 pytest -s tests/test_spool_faults.py`. It also
 With SPOOL_ONLY_POWER_CUTS=1, no confirmed write is destroyed, so every one must arrive.
 To have hours pass while the programs are offline, for them and for the cluster, first run:
 
-    cc -shared -fPIC -o /tmp/clock.so tests/spool/shifted_clock.c && head -c8 /dev/zero >/tmp/shift
+    cc -shared -fPIC -o /tmp/clock.so tests/shifted_clock.c && head -c8 /dev/zero >/tmp/shift
     export LD_PRELOAD=/tmp/clock.so CLOCK_SHIFT_FILE=/tmp/shift
 """
 

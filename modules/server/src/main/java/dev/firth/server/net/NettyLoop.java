@@ -24,7 +24,7 @@ public final class NettyLoop implements Loop {
   private static final int SEED_BYTES = 48;
 
   /** One origin for all loops, since heartbeats compare their times. */
-  private static final long START_NS = System.nanoTime();
+  private static final long START_NS = BootClock.nowNs();
 
   /** How long admitted tasks may run before timers, sockets and other tasks get a turn. */
   private static final long ADMIT_SLICE_NS = 2_000_000;
@@ -97,7 +97,7 @@ public final class NettyLoop implements Loop {
 
   @Override
   public long nowMs() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - START_NS);
+    return TimeUnit.NANOSECONDS.toMillis(BootClock.nowNs() - START_NS);
   }
 
   @Override
