@@ -20,4 +20,4 @@ The status takes `expiring` from the head. Three separate checks are gone.
 
 **Cost:** one swap for each attempt, and that wait. A pass that always takes over 8 s can still lose again and again to an engine that commits during each one, and imports are not held at all. The erasure then stays in `rewriting`.
 
-**Tests:** the first four of `ErasureFaultsTest`.
+**Tests:** the first four of `ErasureFaultsTest`. The fourth passes on the old code, which never waited, and fails on the new if the wait is set to zero.

@@ -3,6 +3,7 @@ package dev.firth.upkeep;
 import dev.firth.tables.Conditions;
 import dev.firth.tables.TableFiles.Version;
 import dev.firth.tables.head.ErasureMark;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +84,14 @@ record Erasure(
 
     static Report of(String progress) {
       return new Report(progress, List.of());
+    }
+
+    static List<String> openImports(Collection<String> ids) {
+      return ids.stream()
+          .map(
+              "Import '%s' is open, and its files may have such rows. Commit or abort it"
+                  ::formatted)
+          .toList();
     }
 
     static Report blocked(List<String> obstacles) {

@@ -95,7 +95,12 @@ final class ErasurePass {
         .deletes(version)
         .thenCompose(
             found -> {
-              if (found.stream().anyMatch(entry -> entry.live() && entry.holdsValues())) {
+              if (found.stream()
+                  .anyMatch(
+                      entry ->
+                          entry.live()
+                              && entry.holdsValues()
+                              && !entry.isSpentEquality(version.manifests()))) {
                 throw new ObstacleException(
                     "The table has equality deletes, which hold values. Have an engine rewrite its data files without them");
               }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.store.Damage;
+import dev.firth.store.Listed;
+import dev.firth.tables.ImportTables;
 import dev.firth.tables.head.Keys;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -111,6 +114,91 @@ class ErasureFaultsTest {
 
     awaitState(node, "again", "erased");
     assertThat(node.storage.damage().findings()).isEmpty();
+    assertThat(engine.numbers()).containsExactly(0, 2);
+  }
+
+  @Test
+  void rowsThatCameAfterTheCutAndWereRolledBackLeaveTheHistory() throws IOException {
+    DataFile first = engine.upload("first", 1);
+    appendWithoutBounds(first);
+    long before = engine.table().currentSnapshot().snapshotId();
+    byte[] bytes = read(keyOf(first));
+    put(keyOf(first), new byte[bytes.length]);
+    call(node, "PUT", "e", ROBOT_1);
+    assertThat(obstacles()).contains(first.location());
+    DataFile late = engine.upload("late", 3);
+    engine.table().newAppend().appendFile(late).commit();
+    put(keyOf(first), bytes);
+    awaitState(node, "e", "expiring");
+
+    engine.change(next -> next.setBranchSnapshot(before, "main"));
+
+    awaitState(node, "e", "erased");
+    assertThat(node.store.get(keyOf(late)).join()).isEmpty();
+  }
+
+  @Test
+  void anImportThatOpensAfterTheRewritingIsNamed() {
+    call(node, "PUT", "e", ROBOT_1);
+    awaitState(node, "e", "expiring");
+    ImportTables imports = node.tables.imports();
+    node.loop.await(imports.open(node.loop.await(imports.read(OneNode.EVENTS)), "tonight", null));
+    put(Keys.table(engine.table().uuid()) + "_imported/plan/0/manifest.avro", new byte[10]);
+
+    assertThat(obstacles()).contains("Import 'tonight' is open");
+  }
+
+  @Test
+  void aFailedCommitsManifestGoesButAStoppedSinksIsNamed() {
+    String folder = Keys.table(engine.table().uuid()) + "metadata/";
+    String pending = folder + "job-operator-00000-0-7-00001.avro";
+    put(pending, new byte[10]);
+    put(folder + "commit-m0.avro", new byte[10]);
+
+    call(node, "PUT", "e", ROBOT_1);
+
+    assertThat(obstacles()).contains(pending);
+    assertThat(node.loop.await(node.storage.list(folder)))
+        .map(Listed::key)
+        .containsExactly(pending);
+  }
+
+  @Test
+  void anEqualityDeleteThatARewriteHasAppliedIsNoObstacleAndGoes() throws IOException {
+    DataFile original = engine.upload("original", 4);
+    engine.table().newAppend().appendFile(original).commit();
+    engine.deleteOnRead(3);
+    Snapshot start = engine.table().currentSnapshot();
+    engine
+        .table()
+        .newRewrite()
+        .validateFromSnapshot(start.snapshotId())
+        .dataSequenceNumber(start.sequenceNumber())
+        .deleteFile(original)
+        .addFile(engine.upload("rewritten", 3))
+        .commit();
+
+    call(node, "PUT", "e", ROBOT_1);
+
+    awaitState(node, "e", "erased");
+    assertThat(engine.numbers()).containsExactly(0, 2);
+    assertThat(node.loop.await(node.storage.list("")))
+        .noneMatch(one -> one.key().endsWith("not-3.parquet"));
+  }
+
+  @Test
+  void anEnginesSummaryIsNotTakenForThatOfAnEarlierErasure() throws IOException {
+    engine.table().updateProperties().set("firth.bucket-key", "robot").commit();
+    engine
+        .table()
+        .newAppend()
+        .appendFile(engine.upload("a", 3))
+        .set("firth.survivors", "anything")
+        .commit();
+
+    call(node, "PUT", "e", ROBOT_1);
+
+    awaitState(node, "e", "erased");
     assertThat(engine.numbers()).containsExactly(0, 2);
   }
 

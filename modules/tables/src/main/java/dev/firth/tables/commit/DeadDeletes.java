@@ -19,8 +19,8 @@ import org.apache.iceberg.PartitionSpec;
 
 /**
  * Finds the entries of a version's delete manifests that no longer delete anything: those of
- * removed files, and position deletes whose data files have all left the table. They still hold
- * their partition's values, so an erasure drops them.
+ * removed files, and deletes whose data files have all left the table. They still hold their
+ * partition's values, so an erasure drops them.
  */
 final class DeadDeletes {
   /** The scope of a delete file that has no partition. */
@@ -75,7 +75,7 @@ final class DeadDeletes {
                   continue;
                 }
                 Listing listing = new Listing(manifest.uri(), entry);
-                if (!entry.live()) {
+                if (!entry.live() || entry.isSpentEquality(version.manifests())) {
                   removed.add(listing);
                 } else if (!entry.holdsValues()) {
                   unused.computeIfAbsent(scope(entry), _ -> new ArrayList<>()).add(listing);

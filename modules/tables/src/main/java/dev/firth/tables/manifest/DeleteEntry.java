@@ -29,6 +29,7 @@ public record DeleteEntry(
     long bytes,
     long sequence,
     boolean live,
+    boolean byEquality,
     boolean holdsValues,
     String partition,
     @Nullable String firstPath,
@@ -45,14 +46,15 @@ public record DeleteEntry(
         entry -> {
           StructLike data = entry.get(4, StructLike.class);
           Map<?, ?> columns = data.get(6, Map.class);
+          boolean byEquality = data.get(0, Integer.class) != FileContent.POSITION_DELETES.id();
           entries.add(
               new DeleteEntry(
                   data.get(1, String.class),
                   data.get(5, Long.class),
                   requireNonNullElse(entry.get(2, Long.class), manifest.sequence()),
                   entry.get(0, Integer.class) != EntryFormat.DELETED,
-                  data.get(0, Integer.class) != FileContent.POSITION_DELETES.id()
-                      || (columns != null && !POSITION_IDS.containsAll(columns.keySet())),
+                  byEquality,
+                  byEquality || (columns != null && !POSITION_IDS.containsAll(columns.keySet())),
                   partition(spec, data.get(3, StructLike.class)),
                   path(data.get(10, Map.class)),
                   path(data.get(11, Map.class))));
@@ -63,6 +65,12 @@ public record DeleteEntry(
   /** A file's partition, as {@link #partition()} gives it. */
   public static String partition(PartitionSpec spec, StructLike values) {
     return spec.isPartitioned() ? spec.partitionToPath(values) : "";
+  }
+
+  /** Whether it is an equality delete, and no file of these data manifests is old enough for it. */
+  public boolean isSpentEquality(List<Manifest> data) {
+    return byEquality
+        && data.stream().noneMatch(m -> m.liveFiles() > 0 && m.minSequence() < sequence);
   }
 
   /** False only if it deletes no position in that data file. */

@@ -86,7 +86,8 @@ public final class SurvivorSurvey {
       snaps.add(first);
       List<Change> changes = new ArrayList<>();
       List<Mark> marks = new ArrayList<>();
-      if (Survivors.in(snaps.getFirst().summary()) instanceof Survivors earlier) {
+      if (snaps.getFirst().isRoot()
+          && Survivors.in(snaps.getFirst().summary()) instanceof Survivors earlier) {
         marks.addAll(earlier.marks());
       }
       Snap parent = null;
