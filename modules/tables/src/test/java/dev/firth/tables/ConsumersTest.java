@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.Access.Scope;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.tables.head.Keys;
+import dev.firth.wire.TableName;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -170,6 +173,54 @@ class ConsumersTest extends HistoryFixture {
         .asString(UTF_8)
         .contains("\"job-31\"")
         .doesNotContain("one-more");
+  }
+
+  @Test
+  void aReaderCanNeitherTouchAnothersLeaseNorUseUpTheNames() {
+    table = cluster.create(1, FEW_RECENT);
+    stream(7);
+    Access billing = new Reader("billing");
+    Access dashboard = new Reader("dashboard");
+    long place = current();
+    // As releases up to 0.4.0 stored it. The job's next poll makes it the owner.
+    cluster.store.putNow(
+        Keys.table(table.ref().uuid()) + "_consumers/name-billing",
+        "{\"format\":1,\"nonce\":\"\",\"lease\":{\"seen\":[%d]}}".formatted(place).getBytes(UTF_8));
+    stream(1);
+    assertThat(pollAs(billing, "billing")).isEqualTo(200);
+
+    assertThat(pollAs(dashboard, "billing")).isEqualTo(403);
+    assertThat(setPosition(place, dashboard).status()).isEqualTo(403);
+    assertThat(cluster.node(0).call("DELETE", CONSUMERS + "/billing", "", dashboard).status())
+        .isEqualTo(403);
+    for (int i = 0; i <= 32; i++) {
+      assertThat(pollAs(dashboard, "chart-" + i)).isEqualTo(i < 32 ? 200 : 400);
+    }
+    assertThat(pollAs(billing, "refunds")).isEqualTo(200);
+    stream(30);
+    assertThat(retained()).contains(place);
+
+    assertThat(cluster.node(0).call("DELETE", CONSUMERS + "/billing", "", billing).status())
+        .isEqualTo(204);
+    assertThat(cluster.node(0).call("DELETE", CONSUMERS + "/refunds", "", Access.OPEN).status())
+        .isEqualTo(204);
+  }
+
+  private record Reader(String subject) implements Access {
+    @Override
+    public boolean allows(Scope scope, TableName table) {
+      return scope == Scope.READ;
+    }
+  }
+
+  private int pollAs(Access access, String consumer) {
+    List<String> path = List.of("v1", "namespaces", "fleet", "tables", "events");
+    return cluster
+        .node(1)
+        .handle(
+            new ApiRequest(
+                "GET", path, Map.of(), Map.of("firth-consumer", consumer), new byte[0], access))
+        .status();
   }
 
   private long poll(String consumer) {

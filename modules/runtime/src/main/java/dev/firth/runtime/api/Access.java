@@ -39,6 +39,11 @@ public interface Access {
     return allowsAnywhere(Scope.READ);
   }
 
+  /** Whom the token was issued to. Empty if it names nobody, and null without a token. */
+  default @Nullable String subject() {
+    return null;
+  }
+
   /** Whether the caller may know of a namespace: it has a scope in it, or in one below. */
   default boolean sees(String namespace) {
     return allows(Scope.READ, null);

@@ -87,6 +87,11 @@ public record Caller(
   }
 
   @Override
+  public @Nullable String subject() {
+    return credential == null ? null : Objects.requireNonNullElse(credential.subject(), "");
+  }
+
+  @Override
   public boolean sees(String namespace) {
     return Arrays.stream(Scope.values()).anyMatch(this::holds)
         && tables.stream()

@@ -39,7 +39,9 @@ final class ConsumerCalls {
   private static final long RENEWAL_MS = 600_000;
 
   /** The last version that this node has put in a lease, or is putting there. */
-  private record Recorded(long snapshotId, long polledMs, CompletableFuture<Void> stored) {}
+  private record Recorded(Poll poll, CompletableFuture<Void> stored) {}
+
+  private record Poll(Leases.Caller caller, long snapshotId, int limit, long periodStartMs) {}
 
   private final Context context;
   private final LinkedHashMap<String, Recorded> recorded = new LinkedHashMap<>();
@@ -59,13 +61,15 @@ final class ConsumerCalls {
       return Futures.done();
     }
     Leases leases = new Leases(context, table.uuid());
+    Leases.Caller caller = Leases.Caller.of(request.access(), name);
     if (request.headers().get(HEADER) instanceof String consumer) {
-      return record(name, table, leases, leases.keyOfName(consumer), Expiry::perConsumer);
+      return record(name, table, leases, leases.keyOfName(consumer), caller, Expiry::perConsumer);
     }
     if (Statements.isFromJavaLibrary(request) && table.progress().buckets() > 0) {
       String key = leases.keyOfToken(request.headers().getOrDefault("authorization", ""));
       Futures.logFailure(
-          record(name, table, leases, key, _ -> UNNAMED_VERSIONS), "Leasing a version of " + name);
+          record(name, table, leases, key, caller, _ -> UNNAMED_VERSIONS),
+          "Leasing a version of " + name);
     }
     return Futures.done();
   }
@@ -84,7 +88,12 @@ final class ConsumerCalls {
               Leases leases = new Leases(context, table.uuid());
               String key = leases.keyOfName(consumer);
               return requireOnMain(name, table, id)
-                  .thenCompose(_ -> leases.update(key, lease -> lease.withPosition(id)));
+                  .thenCompose(
+                      _ ->
+                          leases.update(
+                              key,
+                              Leases.Caller.of(request.access(), name),
+                              lease -> lease.withPosition(id)));
             })
         .thenApply(_ -> Bodies.NO_CONTENT);
   }
@@ -96,7 +105,7 @@ final class ConsumerCalls {
               Leases leases = new Leases(context, table.uuid());
               String key = leases.keyOfName(consumer);
               recorded.remove(key);
-              return leases.delete(key);
+              return leases.delete(key, Leases.Caller.of(request.access(), name));
             })
         .thenApply(_ -> Bodies.NO_CONTENT);
   }
@@ -106,6 +115,7 @@ final class ConsumerCalls {
       Head.Table table,
       Leases leases,
       String key,
+      Leases.Caller caller,
       ToIntFunction<Map<String, String>> limit) {
     Heads heads = context.heads();
     return Futures.both(
@@ -120,9 +130,11 @@ final class ConsumerCalls {
                         record(
                             leases,
                             key,
-                            current.id(),
-                            limit.applyAsInt(properties),
-                            renewalPeriodStartMs(properties)))
+                            new Poll(
+                                caller,
+                                current.id(),
+                                limit.applyAsInt(properties),
+                                renewalPeriodStartMs(properties))))
                 .orElseGet(Futures::done));
   }
 
@@ -132,16 +144,16 @@ final class ConsumerCalls {
   }
 
   /** Polls that find no new version cost no request, until the lease is due for renewal. */
-  private CompletableFuture<Void> record(
-      Leases leases, String key, long id, int limit, long polledMs) {
+  private CompletableFuture<Void> record(Leases leases, String key, Poll poll) {
     Recorded last = recorded.get(key);
-    if (last == null
-        || last.snapshotId() != id
-        || last.polledMs() != polledMs
-        || last.stored().isCompletedExceptionally()) {
+    if (last == null || !last.poll().equals(poll) || last.stored().isCompletedExceptionally()) {
       last =
           new Recorded(
-              id, polledMs, leases.update(key, lease -> lease.withSeen(id, limit, polledMs)));
+              poll,
+              leases.update(
+                  key,
+                  poll.caller(),
+                  lease -> lease.withSeen(poll.snapshotId(), poll.limit(), poll.periodStartMs())));
     }
     recorded.putLast(key, last);
     if (recorded.size() > CACHED_LEASES) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.api.Access;
 import dev.firth.store.Blob;
 import dev.firth.store.Listed;
 import dev.firth.store.Priority;
@@ -13,7 +14,9 @@ import dev.firth.tables.commit.Context;
 import dev.firth.tables.head.Keys;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Leases {
   /** Every leased version makes the table's metadata larger, so both kinds of lease are limited. */
-  private static final int MAX_NAMED = 32;
+  private static final int MAX_NAMED = 64;
+
+  /** So that no one reader can use them up. */
+  private static final int MAX_PER_OWNER = 32;
 
   private static final int MAX_UNNAMED = 8;
 
@@ -37,7 +43,15 @@ public final class Leases {
   private static final int MAX_BYTES = 64 << 10;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 
-  private record Stored(int format, String nonce, @Nullable Lease lease) {}
+  /** {@code owner} is the subject of the first token that used a named lease. */
+  private record Stored(int format, String nonce, @Nullable Lease lease, @Nullable String owner) {}
+
+  /** Who asks for a change of a lease. */
+  public record Caller(@Nullable String subject, boolean admin) {
+    public static Caller of(Access access, TableName table) {
+      return new Caller(access.subject(), access.allows(Access.Scope.ADMIN, table));
+    }
+  }
 
   /** A consumer with a name, and when its lease last changed. */
   public record Consumer(String name, long updatedMs) {}
@@ -70,16 +84,20 @@ public final class Leases {
   }
 
   /** Changes a lease, or creates it. Nothing is written if the change leaves it as it is. */
-  public CompletableFuture<Void> update(String key, UnaryOperator<Lease> change) {
+  public CompletableFuture<Void> update(String key, Caller caller, UnaryOperator<Lease> change) {
     return read(key)
         .thenCompose(
             found ->
-                (found.isEmpty() && key.startsWith(named) ? requireRoom(key) : Futures.done())
-                    .thenCompose(_ -> update(key, found, change)));
+                (found.isEmpty() && key.startsWith(named)
+                        ? requireRoom(key, caller)
+                        : Futures.done())
+                    .thenCompose(_ -> update(key, caller, found, change)));
   }
 
-  public CompletableFuture<Void> delete(String key) {
-    return storage.delete(List.of(key));
+  public CompletableFuture<Void> delete(String key, Caller caller) {
+    return read(key)
+        .thenAccept(found -> requireOwner(found, caller))
+        .thenCompose(_ -> storage.delete(List.of(key)));
   }
 
   public CompletableFuture<List<Consumer>> consumers() {
@@ -117,32 +135,63 @@ public final class Leases {
   }
 
   private CompletableFuture<Void> update(
-      String key, Optional<Blob> found, UnaryOperator<Lease> change) {
+      String key, Caller caller, Optional<Blob> found, UnaryOperator<Lease> change) {
+    requireOwner(found, caller);
     Lease before = parse(found);
     Lease after = change.apply(before);
     if (after.equals(before)) {
       return Futures.done();
     }
-    byte[] bytes = Json.write(new Stored(FORMAT, context.loop().nonce(), after));
+    byte[] bytes =
+        Json.write(
+            new Stored(
+                FORMAT, context.loop().nonce(), after, owner(found).orElse(caller.subject())));
     return storage
         .swap(key, found.map(Blob::etag).orElse(null), bytes)
         .thenCompose(
             swap ->
-                swap instanceof Swap.Won ? Futures.done() : update(key, swap.current(), change));
+                swap instanceof Swap.Won
+                    ? Futures.done()
+                    : update(key, caller, swap.current(), change));
   }
 
-  private CompletableFuture<Void> requireRoom(String key) {
+  private static void requireOwner(Optional<Blob> found, Caller caller) {
+    if (!caller.admin()
+        && owner(found).filter(owner -> !owner.equals(caller.subject())).isPresent()) {
+      throw new FirthException(
+          ErrorCode.FORBIDDEN,
+          "That consumer belongs to a token of another subject. Use another name, or have an admin delete it");
+    }
+  }
+
+  private CompletableFuture<Void> requireRoom(String key, Caller caller) {
     return storage
         .list(named)
-        .thenAccept(
+        .thenCompose(
             all -> {
-              if (all.stream().filter(other -> !other.key().equals(key)).count() >= MAX_NAMED) {
-                throw new FirthException(
-                    ErrorCode.INVALID,
-                    "The table already has %d named consumers. Delete one that is no longer used"
-                        .formatted(MAX_NAMED));
-              }
+              List<String> others =
+                  all.stream().map(Listed::key).filter(other -> !other.equals(key)).toList();
+              requireFewer(others.size(), MAX_NAMED, "in all");
+              return others.size() < MAX_PER_OWNER
+                  ? Futures.done()
+                  : Futures.map(others, other -> read(other).thenApply(Leases::owner))
+                      .thenAccept(
+                          owners ->
+                              requireFewer(
+                                  Collections.frequency(
+                                      owners, Optional.ofNullable(caller.subject())),
+                                  MAX_PER_OWNER,
+                                  "of this subject"));
             });
+  }
+
+  private static void requireFewer(int count, int limit, String whose) {
+    if (count >= limit) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "The table already has %d named consumers %s. Delete one that is no longer used"
+              .formatted(limit, whose));
+    }
   }
 
   /** A read by range skips the checksum, so that a corrupt lease has an ETag and is replaced. */
@@ -151,10 +200,18 @@ public final class Leases {
   }
 
   private static Lease parse(Optional<Blob> found) {
+    return stored(found).map(Stored::lease).orElse(Lease.EMPTY);
+  }
+
+  private static Optional<String> owner(Optional<Blob> found) {
+    return stored(found).map(Stored::owner);
+  }
+
+  private static Optional<Stored> stored(Optional<Blob> found) {
     try {
-      return found.map(blob -> Json.read(blob.bytes(), Stored.class).lease()).orElse(Lease.EMPTY);
+      return found.map(blob -> Json.read(blob.bytes(), Stored.class));
     } catch (FirthException corrupt) {
-      return Lease.EMPTY;
+      return Optional.empty();
     }
   }
 }
