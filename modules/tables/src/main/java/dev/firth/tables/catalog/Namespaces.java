@@ -340,7 +340,9 @@ final class Namespaces {
     Optional<Map<String, String>> before = stored.map(Stored::properties);
     Map<String, Long> requests = requests(stored);
     Optional<Map<String, String>> after = edit.apply(before, requests);
-    if (after.equals(before) && stored.isPresent() == blob.isPresent()) {
+    if (after.equals(before)
+        && stored.isPresent() == blob.isPresent()
+        && requests.equals(requests(stored))) {
       return Futures.done();
     }
     long counter = stored.map(Stored::counter).orElse(0L) + 1;

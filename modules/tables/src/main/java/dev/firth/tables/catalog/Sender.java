@@ -2,9 +2,11 @@ package dev.firth.tables.catalog;
 
 import dev.firth.tables.commit.Lifecycle;
 import dev.firth.tables.head.Head;
+import dev.firth.tables.head.RequestIds;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,12 @@ record Sender(
   /** Whether a head has the change that this request, or an earlier copy of it, asked for. */
   boolean isAnsweredBy(Head head) {
     return key.filter(found -> head.applied().has(found.requestId())).isPresent();
+  }
+
+  /** False if the request has a key, and another request made the head's table. */
+  boolean mayHaveCreated(Head head, UUID table) {
+    return key.map(found -> head.applied().has(RequestIds.ofCreation(table, found.requestId())))
+        .orElse(true);
   }
 
   boolean mayHaveGivenUp() {

@@ -242,10 +242,13 @@ final class TableCalls {
       TableName name, Change.Create change, Sender sender) {
     return commits
         .submit(name, change.withRequestId(sender.requestId()))
-        .thenCompose(head -> created(name, head));
+        .thenCompose(head -> created(name, head, sender));
   }
 
-  private CompletableFuture<ApiResponse> created(TableName name, Head head) {
+  private CompletableFuture<ApiResponse> created(TableName name, Head head, Sender sender) {
+    if (!sender.mayHaveCreated(head, visible(name, head).uuid())) {
+      throw Refusals.noSuchTable(name);
+    }
     return namespaces.ensure(name.namespace()).thenCompose(_ -> respond(name, head));
   }
 
@@ -261,7 +264,7 @@ final class TableCalls {
         .thenCompose(
             stored ->
                 sender.isAnsweredBy(stored.head())
-                    ? created(name, stored.head())
+                    ? created(name, stored.head(), sender)
                     : failedFuture(error));
   }
 

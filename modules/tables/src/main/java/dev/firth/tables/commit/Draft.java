@@ -15,6 +15,7 @@ import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.Purge;
+import dev.firth.tables.head.RequestIds;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestLayout;
@@ -227,7 +228,10 @@ final class Draft {
     dropped = null;
     generation++;
     if (create.requestId() != null) {
-      applied = applied.with(create.requestId(), nowMs);
+      applied =
+          applied
+              .with(create.requestId(), nowMs)
+              .with(RequestIds.ofCreation(metadata.uuid(), create.requestId()), nowMs);
     }
     return true;
   }

@@ -3,6 +3,7 @@ package dev.firth.tables.head;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /**
  * Keeps the IDs of the catalog's latest requests that had an idempotency key, each with its time.
@@ -19,6 +20,11 @@ public final class RequestIds {
   public static final long REMEMBERED_MS = 2 * LIFETIME.toMillis();
 
   private RequestIds() {}
+
+  /** Is remembered beside the ID of a request that created a table, and tells which table. */
+  public static String ofCreation(UUID table, String requestId) {
+    return table + "-" + requestId;
+  }
 
   /** A new map of those that must still be remembered. */
   public static Map<String, Long> recent(Map<String, Long> ids, long nowMs) {
