@@ -27,7 +27,16 @@ Each checked commit reads its manifest list and the manifests with removed files
 
 **Tests:** `EngineOverwritesTest`, and `test_sparks_statements_keep_arriving_rows_or_are_refused`.
 
+## What the first form of the fix missed
+
+The test of files and overwrites got past it in two ways, each in 2 of 2 runs.
+
+- Any scan of `_file` by the same application vouched for its overwrite, even `SELECT _file, count(*)` or a `DELETE` that had finished. A scan now counts only if it also reads `_offset`, as a copy of rows must, and only until its application commits a change of rows. Of two such statements that one application runs at once, the second is therefore refused.
+- A file whose offsets were all null was taken for an engine's own, but imports of CSV write those too. It must now also lie in the engines' folder.
+
 ## Still open
+
+A commit names its application, but not its statement. So a statement that begins during an overwrite of the same application, and has not committed, still vouches for it. So does a query of both `_file` and `_offset`. That test is marked as expected to fail.
 
 An overwrite whose result is empty is committed as a `delete`, exactly as `TRUNCATE` and a `DELETE` of whole partitions are. Those two send no report and must work, so all three remove the matching rows up to their commit.
 For the last two that equals running the statement at the moment of its commit. For the empty overwrite it is a loss, and its test is marked as expected to fail.

@@ -7,6 +7,8 @@
 **Fix.** If a file may have a rescued row, and its times reach down to zero, it is no older than its object on the store. This also covers a rescued row that shares a file with late rows.
 Treating the zero as a null would keep such files for ever. In an unpartitioned table with one faulty sender, that is every file.
 
+The first form of the fix looked for `_bad_reason` in the current schema. The test of files and overwrites renamed or dropped that column, and lost the row again. All of the table's schemas are now searched.
+
 **Cost:** one list for each such file. A compaction or a restore starts its age again.
 
 **Test:** `RetentionTest.aRescuedRowWithoutATimeIsAsOldAsItsFile`.

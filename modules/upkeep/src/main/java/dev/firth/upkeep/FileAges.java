@@ -10,11 +10,11 @@ import dev.firth.tables.DataKey;
 import dev.firth.tables.Definition;
 import dev.firth.tables.TableFiles.LiveFile;
 import dev.firth.tables.rules.UpkeepRules.MaxAge;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.types.Types.NestedField;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,10 +33,15 @@ final class FileAges {
   record Claim(LiveFile live, long newestMs, boolean mayHaveFillers) {
     static Claim of(Definition table, MaxAge age, LiveFile live) {
       DataFile file = live.file();
-      NestedField reason = table.schema().findField(WriteRules.BAD_REASON_COLUMN);
+      // The column may have been renamed or dropped since.
       boolean mayHaveFillers =
-          reason != null
-              && file.nullValueCounts().getOrDefault(reason.fieldId(), 0L) < file.recordCount()
+          table.schemas().values().stream()
+                  .map(schema -> schema.asStruct().field(WriteRules.BAD_REASON_COLUMN))
+                  .filter(Objects::nonNull)
+                  .anyMatch(
+                      reason ->
+                          file.nullValueCounts().getOrDefault(reason.fieldId(), 0L)
+                              < file.recordCount())
               && age.mayHaveZero(file.lowerBounds());
       return new Claim(
           live.withoutMetrics(),

@@ -207,9 +207,16 @@ final class Engine implements TableOperations {
     reportScanOf(fieldId, access, Map.of());
   }
 
-  void reportScanOf(int fieldId, Access access, Map<String, String> metadata) {
+  void reportScanOf(int fieldId, Access access, Map<String, String> metadata, String... columns) {
     byte[] body =
-        Json.write(Map.of("projected-field-ids", List.of(1, fieldId), "metadata", metadata));
+        Json.write(
+            Map.of(
+                "projected-field-ids",
+                List.of(1, fieldId),
+                "projected-field-names",
+                List.of(columns),
+                "metadata",
+                metadata));
     List<String> path = List.of((TABLES + "/events/metrics").split("/"));
     ApiRequest request = new ApiRequest("POST", path, Map.of(), headers, body, access);
     assertThat(node.loop.await(node.tables.catalog().handle(request)).status()).isEqualTo(204);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.SnapshotUpdate;
@@ -59,6 +60,44 @@ class EngineOverwritesTest {
     var _ = catchThrowable(empty::commit);
 
     assertThat(engine.numbers()).contains(11);
+  }
+
+  @Test
+  void neitherAQueryNorAFinishedStatementOfItsApplicationVouchesForIt() throws IOException {
+    DataFile planned = flush(10);
+    var whole = overwriteAll();
+    flush(11);
+    plan("job");
+    bySpark(engine.table().newDelete()).deleteFile(planned).commit();
+    engine.reportScanOf(
+        MetadataColumns.FILE_PATH.fieldId(), Access.OPEN, Map.of("app-id", "job"), "_file");
+
+    assertThatThrownBy(whole::commit).hasMessageContaining(UNSEEN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A commit names its application, but not its statement",
+      withExceptions = AssertionError.class)
+  void aStatementThatItsApplicationIsStillRunningDoesNotVouchForIt() throws IOException {
+    var whole = overwriteAll();
+    flush(11);
+    plan("job");
+
+    assertThatThrownBy(whole::commit).hasMessageContaining(UNSEEN);
+  }
+
+  @Test
+  void anImportsFileCountsThoughItsOffsetsAreNull() throws IOException {
+    var whole = overwriteAll();
+    DataFile imported =
+        DataFiles.builder(engine.table().spec())
+            .copy(engine.upload("rows", 3))
+            .withPath(engine.table().location() + "/_imported/plan/0/a.parquet")
+            .build();
+    engine.table().newAppend().appendFile(imported).commit();
+
+    assertThatThrownBy(whole::commit).hasMessageContaining(UNSEEN);
   }
 
   @Test
@@ -154,7 +193,12 @@ class EngineOverwritesTest {
 
   private void plan(String application) {
     engine.reportScanOf(
-        MetadataColumns.FILE_PATH.fieldId(), Access.OPEN, Map.of("app-id", application));
+        MetadataColumns.FILE_PATH.fieldId(),
+        Access.OPEN,
+        Map.of("app-id", application),
+        "n",
+        "_offset",
+        "_file");
   }
 
   private DataFile flush(int n) {

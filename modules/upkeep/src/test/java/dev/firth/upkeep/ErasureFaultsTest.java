@@ -132,6 +132,7 @@ class ErasureFaultsTest {
     awaitState(node, "e", "expiring");
 
     engine.change(next -> next.setBranchSnapshot(before, "main"));
+    assertThat(state()).isEqualTo("rewriting");
 
     awaitState(node, "e", "erased");
     assertThat(node.store.get(keyOf(late)).join()).isEmpty();

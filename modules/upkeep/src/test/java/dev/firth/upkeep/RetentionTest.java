@@ -107,6 +107,9 @@ class RetentionTest {
       engine.table().newAppend().appendFile(file).commit();
     }
 
+    engine.table().updateProperties().remove("firth.bad-rows").commit();
+    engine.table().updateSchema().renameColumn("_bad_reason", "why").commit();
+
     node.loop.advance(9 * HOUR_MS);
     assertThat(engine.numbers()).containsExactly(1, 1, 2);
 

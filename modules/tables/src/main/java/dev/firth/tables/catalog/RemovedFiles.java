@@ -80,12 +80,15 @@ final class RemovedFiles {
    * @param seen the latest version that is known to have come before the statement
    */
   private CompletableFuture<Void> refuseUnseenRows(Definition table, Snapshot snapshot, long seen) {
+    String enginesFolder = context.storage().uri(table.prefix() + "data/");
     int offsetId = table.schema().findField(StreamLayout.OFFSET_COLUMN).fieldId();
     return forEachRemoved(
         table,
         snapshot,
         entry -> {
-          if (entry.sequence() > seen && !isAllNull(entry.file(), offsetId)) {
+          if (entry.sequence() > seen
+              && !(entry.file().location().startsWith(enginesFolder)
+                  && isAllNull(entry.file(), offsetId))) {
             // A conflict makes the engine try again, by when a report that was slow has arrived.
             throw new FirthException(
                 ErrorCode.CONFLICT,

@@ -3,6 +3,7 @@ package dev.firth.tables.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
@@ -114,9 +115,15 @@ final class Statements {
     return request.headers().getOrDefault("x-client-version", "").startsWith("Apache Iceberg");
   }
 
+  /** Null unless the scan reads rows in order to copy them, which takes even their offsets. */
   private static @Nullable String application(JsonNode report) {
+    boolean copies =
+        report
+            .path("projected-field-names")
+            .valueStream()
+            .anyMatch(column -> column.asText().equals(StreamLayout.OFFSET_COLUMN));
     String id = report.path("metadata").path(CatalogProperties.APP_ID).textValue();
-    return id == null || id.length() > MAX_ID_LENGTH ? null : id;
+    return !copies || id == null || id.length() > MAX_ID_LENGTH ? null : id;
   }
 
   private static boolean scansForChange(JsonNode report) {

@@ -435,8 +435,10 @@ final class TableDraft {
     if (old.mayReturn()) {
       mendAgain();
     }
-    // A MERGE that only inserts is committed as an append.
-    if (commit.changesRows() || commit.addedSnapshots().stream().anyMatch(hold::isOfLastPlanner)) {
+    if (commit.changesRows()) {
+      hold = hold.ended().withoutPlansOf(commit.addedSnapshots());
+    } else if (commit.addedSnapshots().stream().anyMatch(hold::isOfLastPlanner)) {
+      // A MERGE that only inserts is committed as an append.
       hold = hold.ended();
     }
     manifests = null;

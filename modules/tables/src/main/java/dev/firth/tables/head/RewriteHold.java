@@ -78,6 +78,14 @@ public record RewriteHold(
         untilMs, repaidMs, next.stream().skip(Math.max(0, next.size() - MAX_PLANS)).toList());
   }
 
+  /** A plan that has been committed must not vouch for another statement of its application. */
+  public RewriteHold withoutPlansOf(List<Snapshot> committed) {
+    return new RewriteHold(
+        untilMs,
+        repaidMs,
+        plans.stream().filter(plan -> committed.stream().noneMatch(plan::isOf)).toList());
+  }
+
   /** The version at which a snapshot's application last planned a statement, or 0. */
   public long plannedAt(Snapshot snapshot) {
     return plans.stream()
