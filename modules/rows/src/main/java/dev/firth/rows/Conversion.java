@@ -42,6 +42,7 @@ public final class Conversion {
   private @Nullable BadValue firstBad;
   private Bytes out = new Bytes(0);
   private int rowCount;
+  private int lastRowAt;
   private boolean checksEachRow;
   private boolean together;
 
@@ -53,8 +54,7 @@ public final class Conversion {
     this.writeId = writeId;
     WriteRules rules = schema.rules();
     rescuedFields = schema.rescuesFields() ? new RescuedFields() : null;
-    newColumns =
-        rules.addsFields() ? new NewColumns(schema.row().leaves, rules.maxColumns()) : null;
+    newColumns = rules.addsFields() ? new NewColumns(schema.row().leaves, rules) : null;
   }
 
   /** Some valid rows that hold nothing. */
@@ -152,7 +152,17 @@ public final class Conversion {
       out.truncate(start);
       throw unreadable;
     }
+    lastRowAt = start;
     rowCount++;
+  }
+
+  /** Takes back the row that has just been added. */
+  void removeLast() {
+    if (!badRows.isEmpty() && badRows.getLast().row() == rowCount) {
+      badRows.removeLast();
+    }
+    out.truncate(lastRowAt);
+    rowCount--;
   }
 
   private <E extends Exception> void encode(SentRow<E> row, int start) throws E {

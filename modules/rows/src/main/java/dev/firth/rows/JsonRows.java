@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.Bytes;
+import dev.firth.rows.format.LegacyReading;
 import dev.firth.rows.format.RowBytes;
 import dev.firth.rows.format.RowChecker;
 import dev.firth.rows.format.Utf8;
@@ -101,7 +102,12 @@ public final class JsonRows {
       while (token != null
           && token != JsonToken.END_ARRAY
           && (lines || array || conversion.rowCount() == 0)) {
+        int rowFrom = row.end();
         conversion.add(row);
+        if (lines && rescues && !LegacyReading.isActive() && isFollowedByScraps(row.end())) {
+          conversion.removeLast();
+          return rowFrom;
+        }
         token = json.nextToken();
       }
       if ((array ? json.nextToken() : token) != null) {
@@ -115,6 +121,15 @@ public final class JsonRows {
       }
       return row.end();
     }
+  }
+
+  /** A stray brace ends an object early, and leaves the rest of it on the line. */
+  private boolean isFollowedByScraps(int rowEnd) {
+    int at = rowEnd;
+    while (at < body.length && body[at] != '\n' && JsonRow.isSpace(body[at])) {
+      at++;
+    }
+    return at < body.length && body[at] != '\n' && body[at] != '{';
   }
 
   /** Returns the line's end. */

@@ -7,12 +7,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
@@ -32,6 +34,10 @@ final class NewColumns implements UnknownFields {
           WriteRules.BAD_ROW_COLUMN,
           WriteRules.BAD_REASON_COLUMN);
 
+  /** Arrow's datasets, which PyIceberg reads with, add these to every table. */
+  private static final Set<String> ARROW_COLUMNS =
+      Set.of("__filename", "__fragment_index", "__batch_index", "__last_in_fragment");
+
   /** A whole type, or else the fields of a struct, or a list's {@link #ELEMENT}. */
   private static final class Shape {
     final Map<String, Shape> parts = new LinkedHashMap<>();
@@ -40,15 +46,18 @@ final class NewColumns implements UnknownFields {
 
   private final Map<Integer, Shape> byStruct = new HashMap<>();
   private final String advice;
+  private final boolean takesKafka;
   private int room;
   private @Nullable BadValue lacking;
 
-  NewColumns(int columns, int maxColumns) {
+  NewColumns(int columns, WriteRules rules) {
+    int maxColumns = rules.maxColumns();
+    takesKafka = rules.producersChooseBuckets();
     room = maxColumns - columns;
     advice =
         ("Adding it needs a token with the scope 'evolve', at most %d columns in all (%s), a type"
                 + " that a column can have, at most %d levels, and a name"
-                + " of up to 128 characters, without a dot, that differs from the others by more than case")
+                + " of up to 128 characters, without a dot, that is not reserved and differs from the others by more than case")
             .formatted(maxColumns, WriteRules.MAX_COLUMNS, MOST_DEPTH);
   }
 
@@ -114,7 +123,7 @@ final class NewColumns implements UnknownFields {
     String step = path.get(known);
     boolean fits =
         known == 0
-            ? isFree(step, struct.childNames()) && isFree(step, RESERVED)
+            ? isFree(step, struct.childNames()) && !isReserved(struct, step)
             : shape.type == null && !step.equals(ELEMENT) && !shape.parts.containsKey(ELEMENT);
     List<String> rest = path.subList(known, path.size());
     if (fits
@@ -127,6 +136,16 @@ final class NewColumns implements UnknownFields {
       shape.type = type;
       room -= StreamLayout.leaves(List.of(NestedField.optional(0, step, type)));
     }
+  }
+
+  /** Engines cannot read a table whose column has the name of one that they add themselves. */
+  private boolean isReserved(Field struct, String name) {
+    String lower = name.toLowerCase(Locale.ROOT);
+    return !isFree(name, RESERVED)
+        || (struct.id == Field.ROW_ID
+            && (MetadataColumns.isMetadataColumn(lower)
+                || ARROW_COLUMNS.contains(name)
+                || (takesKafka && KafkaColumns.ALL.contains(lower))));
   }
 
   /** Spark cannot read a table with two names that differ only in case. */

@@ -202,6 +202,43 @@ class ConversionTest {
   }
 
   @Test
+  void noPartOfALineWithAStrayBracePassesForAGoodRow() {
+    String good = "{'key':'a','seq':1,'stops':[{'name':'n'}],'speed':1.5}";
+    for (int at = 1; at <= good.length(); at++) {
+      String line = good.substring(0, at) + "}" + good.substring(at);
+      if (good.substring(0, at).chars().filter(c -> c == '\'').count() % 2 == 0) {
+        assertThat(read(RESCUING, good + good + "\n" + line + "\n" + good))
+            .as(line)
+            .map(row -> row.getField("_bad_row"))
+            .containsExactly(null, null, ByteBuffer.wrap(bytes(line)), null);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "_deleted",
+        "_File",
+        "_pos",
+        "_partition",
+        "_row_id",
+        "__filename",
+        "_value",
+        "_key"
+      })
+  void aNameThatEnginesOrKafkaUseIsAddedOnlyInsideAStruct(String name) {
+    RowSchema table =
+        Layouts.with(STRICT, WriteRules.UNKNOWN_FIELDS, "add", WriteRules.BUCKETING, "producer");
+    String row = "{'key':'a','seq':1,'%1$s':'x','stops':[{'%1$s':'x'}]}".formatted(name);
+
+    RowSchema wider = Layouts.widened(table, JsonRows.of(bytes(row), true));
+
+    assertThat(wider.schema().findField(name)).isNull();
+    assertThat(wider.schema().findField("stops.element." + name)).isNotNull();
+  }
+
+  @Test
   void tooManyBadRowsRefuseTheWrite() {
     assertThat(read(RESCUING, "1\n".repeat(Conversion.MOST_BAD_ROWS)))
         .hasSize(Conversion.MOST_BAD_ROWS);

@@ -238,6 +238,42 @@ class TrueRetriesTest {
   }
 
   @Test
+  void aWriteThatANewColumnTakesPastTheLimit() throws Exception {
+    create("t.full", "v list<long>, a int, b int, c int, d int, e int, f int");
+    // The bitmap, the key, the count and the list's own bitmap bring it to exactly 32 MiB.
+    int count = 4_129_768;
+    String robot = "r".repeat((32 << 20) - 6 - count / 8 * 65);
+    String body = "{\"robot\": \"" + robot + "\", \"v\": [" + "0,".repeat(count - 1) + "0]}";
+    assertThat(untilFinal("t.full", "w:1", body).status()).isEqualTo(200);
+    cluster.addColumn("t", "full", "ninth");
+
+    assertThat(untilFinal("t.full", "w:1", body).text()).contains("\"duplicate\":true");
+    assertThat(untilFinal("t.full", "w:2", body).code()).isEqualTo("too_large");
+  }
+
+  private static TestCluster.Reply untilFinal(String table, String id, String body)
+      throws Exception {
+    TestCluster.Reply reply;
+    do {
+      reply = cluster.write(0, table, id, body);
+    } while (reply.json().at("/error/retry").asBoolean());
+    return reply;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 7})
+  void otherRowsUnderTheIdOfEmptyOnesAddNoColumn(int rows) throws Exception {
+    String name = "t.empty" + rows;
+    create(name, "a int");
+    cluster.set("t", "empty" + rows, "firth.unknown-fields", "add");
+    assertThat(cluster.write(0, name, "w:1", "{\"robot\": \"\"}\n".repeat(rows)).status())
+        .isEqualTo(200);
+
+    assertThat(post(name, "1")).isEqualTo("invalid");
+    assertThat(cluster.send(0, "GET", "/api/tables/" + name, "").text()).doesNotContain("\"v\"");
+  }
+
+  @Test
   void anIdThatHttpWouldTrimIsRefused() {
     TableWriter table = create("t.blanks", "v int");
 

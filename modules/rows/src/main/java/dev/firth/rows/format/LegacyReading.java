@@ -3,8 +3,8 @@ package dev.firth.rows.format;
 import java.util.function.Supplier;
 
 /**
- * Converts a write with the faults of 0.4.0, which changed some protobuf values and shortened some
- * rescued paths. A table remembers the digest of the rows that it stored, so the retry of such a
+ * Converts a write with the faults of 0.4.0, which changed some protobuf values and rescued some
+ * rows wrongly. A table remembers the digest of the rows that it stored, so the retry of such a
  * write is recognised only in that form. Rows that are read in this way must never be stored.
  */
 public final class LegacyReading {

@@ -36,9 +36,6 @@ import org.apache.commons.codec.digest.DigestUtils;
  * thread that they take.
  */
 public final class FirstTries {
-  /** The rows of a question must differ from the first try's, which may be one empty row. */
-  private static final int EMPTY_ROWS = 7;
-
   private static final List<ErrorCode> IN_DOUBT =
       List.of(ErrorCode.ID_REUSED, ErrorCode.CONFLICT, ErrorCode.INVALID, ErrorCode.TOO_LARGE);
 
@@ -58,7 +55,8 @@ public final class FirstTries {
       Receipt receipt, Target target, Sent sent, Executor io) {
     if (receipt.error() == null
         || !sent.id().given()
-        || !mayBeNeeded(target)
+        // In any table, new columns make rows longer.
+        || !(mayBeNeeded(target) || receipt.isRefused(ErrorCode.TOO_LARGE))
         || IN_DOUBT.stream().noneMatch(receipt::isRefused)) {
       return completedFuture(receipt);
     }
@@ -89,11 +87,12 @@ public final class FirstTries {
     if (!id.given()) {
       return completedFuture(Answer.Refusal.NO_SCHEMA);
     }
-    ByteBuffer rows = Conversion.emptyRows(target.schema(), EMPTY_ROWS);
-    Write question =
-        new Write(target, id.text(), Write.SPREAD, EMPTY_ROWS, rows, Basis.Claim.REPEAT, List.of());
-    return intake
-        .submit(question.share(Place.ALONE), io)
+    // An acknowledgement names no schema. It means that the first try was this very question.
+    return ask(id, target, 2, io)
+        .thenComposeAsync(
+            answer ->
+                answer instanceof Answer.Refusal ? completedFuture(answer) : ask(id, target, 3, io),
+            io)
         .thenApply(
             answer -> {
               if (!(answer instanceof Answer.Refusal refusal)) {
@@ -103,6 +102,13 @@ public final class FirstTries {
               }
               return refusal.firstSchemaId();
             });
+  }
+
+  private CompletableFuture<Answer> ask(WriteId id, Target target, int rowCount, Executor io) {
+    ByteBuffer rows = Conversion.emptyRows(target.schema(), rowCount);
+    Write question =
+        new Write(target, id.text(), Write.SPREAD, rowCount, rows, Basis.Claim.REPEAT, List.of());
+    return intake.submit(question.share(Place.ALONE), io);
   }
 
   /** The ways in which the table may have read a write while it had the schema. */
