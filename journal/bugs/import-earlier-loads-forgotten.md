@@ -7,6 +7,7 @@ That the files of 0.2.0 and earlier were not remembered was known.
 
 **Fix.** The record is built from the outcomes of all imports, which every release stores and none deletes. The code for claims is gone.
 For a file on a disk, the record also gets its size and time. A file under another name with the same size and time counts as changed, which stops the job until the user decides.
+The first version also stopped at a new file that had been written in the same millisecond as a loaded one of its size, which the rerun of the original case showed. So a loaded file that the job still finds under its own name now accounts for its size and time.
 
 | Option | Verdict |
 |---|---|

@@ -15,6 +15,6 @@ Asking about boxes only where all cells have the same length was rejected, since
 
 Three leads were left as they are. A quoted `"NA"` is null under `--null-text NA`, and quoted `"1.10"` is a number, since many writers quote every cell. The folder `n=NULL` keeps its text, which changes no value.
 
-**Cost:** a short file of numbers such as `1,234,567` needs `--decimal-mark point` when it makes a table. A table made with `--nanos long` needs that option for later Parquet files too.
+**Cost:** a short file of numbers such as `1,234,567` needs `--decimal-mark point` when it makes a table. A table made with `--nanos long` needs that option for later Parquet files too, and so does a `--schema` that gives such times a long. An earlier reproduction that relied on the schema alone now passes only with the option.
 
 **Tests:** `LookalikesTest`, in which seven cases failed without the fixes, `test_nanoseconds_are_cut_or_kept` and `DamagedRowsTest.theByteOrderMarkOfAJoinedFileEntersNoValue`.

@@ -11,6 +11,6 @@ Tests: `CommitChecksTest.aWorkerThatKnowsTheCountIsToldThatAShortPartHasWon`, `t
 A report now needs `expected_rows`, its own or its plan's, or must say `uncounted`. Python's `write` says so for frames in memory, and refuses other sources before it reads them. `firth import` says so too, since it reads each input to its pinned size.
 An option in the plan was rejected, because only the worker knows its source. Plans of earlier releases keep their rule.
 
-**Cost:** workers that gave no count must be changed. One that sends the count of its own files still checks nothing.
+**Cost:** workers that gave no count must be changed, as were copies of the earlier reproductions that report parts themselves. One that sends the count of its own files still checks nothing.
 
 **Tests:** `CommitChecksTest.aPartThatIsCutShortDoesNotWinByLeavingOutItsCount`, no longer expected to fail, and `test_a_source_that_could_end_early_needs_a_count`.

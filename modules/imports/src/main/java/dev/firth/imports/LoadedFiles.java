@@ -27,8 +27,10 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Keeps a table from loading a file twice. A commit checks its plan's files against the record that
@@ -86,12 +88,20 @@ final class LoadedFiles {
     List<Integer> indexes = new ArrayList<>();
     return loop.serve(
             () -> {
+              // A file that was loaded by its own name accounts for its size and time.
+              Set<String> accounted =
+                  had.keySet().stream()
+                      .map(i -> files.get(i).version())
+                      .collect(Collectors.toSet());
               List<SourceFile> sought = new ArrayList<>();
               for (int i = 0; i < files.size(); i++) {
                 SourceFile file = files.get(i);
                 if (!had.containsKey(i)) {
                   file.byContent().ifPresent(sought::add);
-                  EarlierLoads.underAnyPath(file).ifPresent(sought::add);
+                  // Samples come in a second question, which lacks the loaded files.
+                  if (file.sample().isEmpty() && !accounted.contains(file.version())) {
+                    EarlierLoads.underAnyPath(file).ifPresent(sought::add);
+                  }
                   indexes.addAll(Collections.nCopies(sought.size() - indexes.size(), i));
                 }
               }

@@ -274,17 +274,14 @@ class LoadedFilesTest {
     jobs.create("");
     jobs.load("first", "'inputs': [" + file.formatted("/latest/a", 1) + "]", "mon");
 
-    JsonNode answer =
-        ask(
-            upgraded("first"),
-            String.join(
-                ", ",
-                file.formatted("/latest/a", 1),
-                file.formatted("/mon/a", 1),
-                file.formatted("/tue/a", 2)));
+    TestNode upgraded = upgraded("first");
+    String others = file.formatted("/mon/a", 1) + ", " + file.formatted("/tue/a", 2);
 
-    assertThat(answer.path("loaded")).hasToString("[0,1]");
-    assertThat(answer.path("changed")).hasToString("[1]");
+    assertThat(ask(upgraded, others).path("loaded")).hasToString("[0]");
+    assertThat(ask(upgraded, others).path("changed")).hasToString("[0]");
+    assertThat(ask(upgraded, others + ", " + file.formatted("/latest/a", 1)).path("loaded"))
+        .as("while the loaded file is still there")
+        .hasToString("[2]");
   }
 
   /** A new node on the store as an earlier release would have left it, with these claims. */
