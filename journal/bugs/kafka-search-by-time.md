@@ -10,5 +10,6 @@ The test of the guards found that one request of 48 kB with 4,000 searches ran a
 Going by records' timestamps, as Kafka does, would need an index of them. Keeping the step under a budget would still have skipped the backlog.
 
 **Cost:** a search is no longer exact for records with current timestamps. It can start a few seconds early, as the manual says.
+The test of this fix showed what that means for a read that also ends by a search: its end lay 1 to 2 s of records too low. Exactness needs each row's time of writing, which files do not keep, so that is open.
 
 **Test:** `ConsumerTest.givesBackThePartsOfRecordsAndFindsThemByWhenTheyWereWritten`. It used to require the skipping.

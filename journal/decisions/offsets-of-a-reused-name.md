@@ -17,6 +17,12 @@ So the origin is the next multiple of 10^10 that is at least half of that above 
 A read from offset 0 starts at the origin. Nobody has read anything at 0, so that skips no row, and the manual's examples keep working.
 
 **Cost:** `_offset` has eleven digits or more in such a table, and so has each bucket's entry in a version's `firth.offsets`. The offsets' sum is no longer its count of rows.
-A table that 0.4.0 dropped left no origin, so its successor starts at 0.
+A table that 0.4.0 dropped left no origin, so its successor starts at 10^10.
 
 The simulation's checkers now count each table's offsets from its origin, and require the origin to lie above every row of the name's last table.
+
+## What went wrong
+
+- I missed [one place that took 0 for an empty bucket](../bugs/idle-reused-name-was-called-damaged.md).
+- I missed the audit's checker too, so its test failed for twenty minutes. It now expects each table's origin.
+- At first the successor of a table that 0.4.0 had dropped started at 0. The test of these fixes showed members that lived through the upgrade skipping 100 of 300 rows.

@@ -30,21 +30,19 @@ import org.junit.jupiter.api.Test;
 
 class LogReaderTest {
   private static final int ROWS = 100_000;
-  private static final int ROW_BYTES = 1 + Long.BYTES;
+  private static final int PAGE_BYTES = ROWS * (1 + Long.BYTES);
 
   private final ManualLoop loop = new ManualLoop(1);
 
   @Test
   void readsOfRowsInAnOldSchemaCopyThemInTurn() {
     StreamTable table = withANewColumn();
-    byte[] rows = new byte[ROWS * ROW_BYTES];
+    byte[] rows = new byte[3 * PAGE_BYTES];
     Arrays.fill(rows, (byte) 1);
     var page =
         new BucketPage(
             table,
-            List.of(
-                new LoggedRows(
-                    0, 0, ROWS, 0, ByteBuffer.allocateDirect(rows.length).put(rows).flip())),
+            List.of(new LoggedRows(0, 0, ROWS, 0, ByteBuffer.wrap(rows, 0, PAGE_BYTES))),
             ROWS,
             ROWS);
     LogReader reader =
@@ -63,7 +61,7 @@ class LogReaderTest {
             .limit(200)
             .toList();
 
-    assertThat(allocatedBytes() - before).isLessThan(100L * rows.length);
+    assertThat(allocatedBytes() - before).isLessThan(100L * PAGE_BYTES);
     assertThat(reads).allSatisfy(read -> assertThat(loop.await(read)).isEqualTo(ROWS));
   }
 

@@ -29,6 +29,8 @@ class StampsTest {
     assertRefused(OTHER + "-6", "gone back");
     store(NodeRecord.State.FROZEN, 6);
     assertRefused(OTHER + "-6", "gone back");
+    store(NodeRecord.State.RETIRED, 7);
+    assertRefused(OTHER + "-6", "gone back");
     assertRefused("../roster-1", "must be the Firth-Stamp");
   }
 

@@ -75,7 +75,7 @@ public interface StreamTables {
   CompletableFuture<Long> pauseAfter(TableRef table, int files);
 
   /**
-   * The committed offsets of all tables.
+   * The committed offsets of all tables. A bucket that is still at its table's origin has 0.
    *
    * @param damaged the tables whose heads are damaged, and whose offsets are the last ones seen
    */

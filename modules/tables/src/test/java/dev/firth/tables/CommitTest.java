@@ -2,10 +2,14 @@ package dev.firth.tables;
 
 import static dev.firth.tables.TestCluster.files;
 import static dev.firth.tables.TestCluster.uris;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.runtime.Json;
+import dev.firth.tables.head.Head;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.iceberg.BaseTable;
 import org.junit.jupiter.api.Test;
@@ -149,5 +153,24 @@ final class CommitTest {
         .isEmpty();
     assertThat(cluster.loop.await(owner.load(old.ref()))).isEmpty();
     assertThat(cluster.commit(1, successor)).containsExactly(successor.origin());
+  }
+
+  @Test
+  void aStreamingTableThatWasDroppedWithoutANextOriginIsStillFollowedFromAbove() {
+    String stored = "{\"uuid\": \"%s\", \"buckets\": 4}".formatted(UUID.randomUUID());
+    assertThat(Json.read(stored.getBytes(UTF_8), Head.Dropped.class).originOfSuccessor())
+        .isEqualTo(10_000_000_000L);
+  }
+
+  @Test
+  void theCollectorOfWriteIdsSeesNoRowsInATableThatWasJustMadeAgain() {
+    TestCluster cluster = new TestCluster(1, 2);
+    cluster.create(1);
+    cluster.node(0).call("DELETE", "v1/namespaces/fleet/tables/events", "");
+    StreamTable successor = cluster.create(2);
+
+    var none = new StreamTables.Offsets(Map.of(), List.of());
+    assertThat(cluster.loop.await(cluster.node(0).tables.streams().offsets(none)).byTable())
+        .containsEntry(successor.ref(), List.of(0L, 0L));
   }
 }

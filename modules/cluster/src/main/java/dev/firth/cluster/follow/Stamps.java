@@ -83,8 +83,10 @@ public final class Stamps {
       known.merge(
           record.member().id(), record.counter(), (was, is) -> is > was ? Long.MAX_VALUE : was);
     } else {
-      // Its last swap was no heartbeat.
-      known.merge(record.member().id(), record.counter() - 1, Math::max);
+      // A drain ends in one swap that is no heartbeat, and a takeover in two.
+      boolean takenOver =
+          record.state() == NodeRecord.State.RETIRED && !record.progress().draining();
+      known.merge(record.member().id(), record.counter() - (takenOver ? 2 : 1), Math::max);
     }
   }
 

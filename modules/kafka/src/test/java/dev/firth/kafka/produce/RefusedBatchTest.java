@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.kafka.KafkaCluster;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -49,7 +51,7 @@ class RefusedBatchTest {
     try (KafkaCluster cluster = new KafkaCluster(1);
         var producer =
             new KafkaProducer<>(
-                cluster.config("request.timeout.ms", 2_000, "delivery.timeout.ms", 2_010),
+                cluster.config("request.timeout.ms", 2_000, "delivery.timeout.ms", 3_600),
                 new StringSerializer(),
                 new StringSerializer())) {
       cluster.createTable(TOPIC, "n int", Map.of("firth.bucketing", "producer"));
@@ -58,15 +60,21 @@ class RefusedBatchTest {
       CompletableFuture<Void> released = new CompletableFuture<>();
       var _ = cluster.delayLogUntil(released);
       var first = producer.send(record("{\"n\":1}"));
-      Thread.sleep(1_500);
+      Thread.sleep(1_800);
       var _ = producer.send(record("{\"n\":2}"));
       assertThatThrownBy(first::get).isInstanceOf(ExecutionException.class);
       released.complete(null);
       producer.flush();
 
-      assertThat(offsetOfNewRecord(producer)).isGreaterThan(before);
-      String rows = cluster.send("GET", "/api/tables/" + TOPIC + "/buckets/0/rows?offset=0", "");
-      assertThat(rows.lines().filter(row -> row.contains("\"n\":2"))).hasSizeLessThan(2);
+      List<String> rows = new ArrayList<>();
+      for (long offset = offsetOfNewRecord(producer); offset > before; offset--) {
+        rows.add(
+            cluster.send(
+                "GET",
+                "/api/tables/" + TOPIC + "/buckets/0/rows?max_bytes=1&offset=" + offset,
+                ""));
+      }
+      assertThat(rows).isNotEmpty().filteredOn(row -> row.contains("\"n\":2")).hasSizeLessThan(2);
     }
   }
 

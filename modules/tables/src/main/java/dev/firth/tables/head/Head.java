@@ -121,7 +121,12 @@ public record Head(
    * @param nextOrigin see {@link Progress#nextOrigin}
    */
   public record Dropped(
-      UUID uuid, int buckets, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long nextOrigin) {}
+      UUID uuid, int buckets, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long nextOrigin) {
+    /** Release 0.4.0 kept no origin, so the successor of its streaming table takes the lowest. */
+    public long originOfSuccessor() {
+      return buckets > 0 ? Math.max(nextOrigin, Progress.ORIGIN_STEP) : nextOrigin;
+    }
+  }
 
   /**
    * How many changes that must not be repeated have been made, and the IDs of the latest.

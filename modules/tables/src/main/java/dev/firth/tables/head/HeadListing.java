@@ -90,8 +90,12 @@ public final class HeadListing {
 
   private static Map<TableRef, List<Long>> offsets(TableName name, Head head) {
     return head.visible()
-        .map(table -> Map.of(new TableRef(table.uuid(), name), table.progress().offsets()))
+        .map(table -> Map.of(new TableRef(table.uuid(), name), ends(table.progress())))
         .orElse(Map.of());
+  }
+
+  private static List<Long> ends(Progress progress) {
+    return progress.offsets().stream().map(end -> end == progress.origin() ? 0 : end).toList();
   }
 
   private CompletableFuture<List<TableName>> select(

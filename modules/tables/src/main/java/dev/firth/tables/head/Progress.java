@@ -37,7 +37,7 @@ public record Progress(
   public static final String CUT = "firth.cut";
 
   /** Half of this is more rows than a bucket's owner can hold uncommitted. */
-  private static final long ORIGIN_STEP = 10_000_000_000L;
+  static final long ORIGIN_STEP = 10_000_000_000L;
 
   public Progress {
     starts = requireNonNullElse(starts, List.of());
