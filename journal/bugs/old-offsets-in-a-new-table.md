@@ -11,4 +11,6 @@
 
 **Fix:** [the new table starts above the old one's offsets](../decisions/offsets-of-a-reused-name.md), where the options and the cost are. A fetch or a commit of an old offset gets `OFFSET_OUT_OF_RANGE`. The eviction is gone.
 
+**Still open:** under the `consumer` protocol, a member that never commits got all 300 new rows twice in one of two runs. By reading, it had reset and read them before its coordinator gave it the new topic's ID, and then began again. No row was skipped. No test shows this yet.
+
 **Tests:** `ReusedNameTest` has Java's clients, and `test_members_read_all_of_a_table_that_is_made_again` has librdkafka, each under both protocols. `CommittedOffsetsTest.aTableThatIsMadeAgainTakesNoOffsetOfTheOldOne` covers commits.
