@@ -320,7 +320,8 @@ class ParquetEncoderTest {
     assertThat(entry.nanValueCounts().getOrDefault(id, 0L))
         .isEqualTo(all.stream().filter(NaNUtil::isNaN).count());
     boolean unbounded =
-        column.type() instanceof Types.UUIDType
+        all.stream().anyMatch(NaNUtil::isNaN)
+            || column.type() instanceof Types.UUIDType
             || (column.type() instanceof Types.FixedType fixed && fixed.length() > 64);
     assertThat(entry.lowerBounds().containsKey(id)).isEqualTo(!ordered.isEmpty() && !unbounded);
     if (ordered.isEmpty()) {
@@ -329,7 +330,7 @@ class ParquetEncoderTest {
     Comparator<Object> order = Comparators.forType(column.type().asPrimitiveType());
     Object least = Collections.min(ordered, order);
     Object greatest = Collections.max(ordered, order);
-    if (least instanceof Number number && number.doubleValue() != 0) {
+    if (!unbounded && least instanceof Number number && number.doubleValue() != 0) {
       Object lower = Conversions.fromByteBuffer(column.type(), entry.lowerBounds().get(id));
       assertThat(lower).isEqualTo(least);
     }

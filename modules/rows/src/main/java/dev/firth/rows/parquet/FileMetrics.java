@@ -87,7 +87,8 @@ final class FileMetrics {
     if (field.kind == Kind.FLOAT || field.kind == Kind.DOUBLE) {
       nans.put(id, bounds.nans());
     }
-    if (!bounds.publishable()) {
+    // Engines take NaN to be above every number, and yet skip a file by bounds that leave it out.
+    if (!bounds.publishable() || bounds.nans() > 0) {
       return;
     }
     if (field.type.typeId() == TypeID.FIXED) {
