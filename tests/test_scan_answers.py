@@ -163,3 +163,21 @@ def test_a_large_file_is_read_in_pieces_and_printed_in_order(
     found = [base64.b64decode(json.loads(line)["frame"]) for line in done.stdout.splitlines()]
     assert list(map(hash, found)) == list(map(hash, frames[:2990]))
     assert run(cluster, "scan", table, "--count", "--where=n>=7").stdout == "2993\n"
+
+
+def test_conditions_that_iceberg_simplifies_or_overflows_hold(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    columns = "k string, id uuid not null, d double not null, n int"
+    cluster.firth("table", "create", table, columns, "--key=k")
+    with cluster.catalog().load_table(table).update_spec() as spec:
+        spec.add_field("n", "truncate[10]")
+    rows = [{"k": "a", "id": str(LOW), "d": 1.5, "n": n} for n in (8 - 2**31, -1, 2**31 - 1)]
+    (tmp_path / "a.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    cluster.firth("import", table, str(tmp_path))
+
+    counts = {f"id={LOW}": 3, "d>1": 3, "n<10000000000": 3, f"n>={-(2**31)}": 3, "n<0": 2}
+    for where, count in counts.items():
+        assert int(cluster.firth("scan", table, "--where", where, "--count").stdout) == count, where
+    printed = cluster.firth("scan", table, "--where=d>1", "--select=k", "--json").stdout
+    assert list(map(json.loads, printed.splitlines())) == [{"k": "a"}] * 3

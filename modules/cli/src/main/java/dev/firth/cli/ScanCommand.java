@@ -132,12 +132,12 @@ final class ScanCommand implements Callable<Integer> {
         selected.isEmpty() ? usualColumns(whole) : selected.stream().distinct().toList();
     Conditions where = new Conditions(whole.schema(), conditions);
     if (count) {
-      long rows = new TableRows(whole.select(all.getFirst()), where).count();
+      long rows = new TableRows(whole, List.of(all.getFirst()), where).count();
       output.print(Map.of("rows", rows), () -> String.valueOf(rows));
     } else if (output.json) {
-      printLines(new TableRows(whole.select(columns), where), columns);
+      printLines(new TableRows(whole, columns, where), columns);
     } else {
-      printColumns(new TableRows(whole.select(columns), where), columns);
+      printColumns(new TableRows(whole, columns, where), columns);
     }
   }
 

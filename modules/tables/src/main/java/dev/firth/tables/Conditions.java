@@ -101,7 +101,7 @@ public final class Conditions {
     return List.copyOf(terms);
   }
 
-  /** True of at least the rows that match. It names all the columns that are compared. */
+  /** True of at least the rows that match. */
   public Expression filter() {
     return filter;
   }

@@ -25,6 +25,8 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.PartitionUtil;
 
 /** Reads a scan's rows with Iceberg's own reader, oldest file first. */
@@ -50,10 +52,29 @@ public final class TableRows {
   private final Conditions conditions;
   private final FileIO io;
 
-  public TableRows(TableScan scan, Conditions conditions) {
-    this.scan = scan.filter(conditions.filter());
+  /** Reads these columns, and those of the conditions. */
+  public TableRows(TableScan whole, List<String> columns, Conditions conditions) {
+    Schema schema = whole.schema();
+    List<String> read = new ArrayList<>(columns);
+    conditions.terms().forEach(term -> read.add(schema.findColumnName(term.fieldId())));
+    List<Conditions.Term> pruning =
+        conditions.terms().stream()
+            .filter(term -> !isTruncatedInteger(whole, term.fieldId()))
+            .toList();
+    this.scan = whole.select(read).filter(Conditions.of(schema, pruning).filter());
     this.conditions = conditions;
     io = scan.table().io();
+  }
+
+  /**
+   * Iceberg's truncation wraps around at the least integers, and would then skip the wrong files.
+   */
+  private static boolean isTruncatedInteger(TableScan scan, int fieldId) {
+    Type type = scan.schema().findType(fieldId);
+    return (type instanceof Types.IntegerType || type instanceof Types.LongType)
+        && scan.table().specs().values().stream()
+            .flatMap(spec -> spec.getFieldsBySourceId(fieldId).stream())
+            .anyMatch(field -> field.transform().toString().startsWith("truncate"));
   }
 
   /** Offers the rows that match as whole lines of JSON, some at a time, until they are declined. */
