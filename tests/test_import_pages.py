@@ -116,3 +116,16 @@ def test_a_map_with_a_key_twice_is_refused(
     bulk = Bulk(cluster, f"{table}_own", 1, rows.schema)
     assert "same key twice" in bulk.refusal(bulk.upload(0, parquet(rows)))
     bulk.work(0, parquet(rows.slice(0, 2)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow makes up a value")
+def test_a_required_member_of_a_null_struct_is_null_in_a_workers_file(
+    cluster: DevCluster, table: str
+) -> None:
+    box = pa.struct([pa.field("width", pa.int64(), nullable=False)])
+    rows = pa.table({"box": pa.array([{"width": 1}, None], box)})
+    bulk = Bulk(cluster, table, 1, pa.schema({"box": pa.struct({"width": pa.int64()})}))
+    bulk.work(0, parquet(rows))
+    bulk.commit()
+
+    assert cluster.catalog().load_table(table).scan("box.width is null").to_arrow().num_rows == 1

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.runtime.api.Access;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.ImportTables.NewTable;
+import dev.firth.tables.head.Keys;
 import dev.firth.tables.rules.ImportRules;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -52,7 +53,7 @@ record Plan(
 
   /** The key prefix of what the table will name. Only nodes write there. */
   String keptFolder(UUID table) {
-    return "tables/" + table + "/_imported/" + nonce + "/";
+    return Keys.imported(table) + nonce + "/";
   }
 
   /** The ID of the snapshot that will hold the import, which its parts' manifests name. */

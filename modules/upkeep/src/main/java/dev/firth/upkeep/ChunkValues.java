@@ -61,7 +61,7 @@ abstract class ChunkValues implements PageWalk.Visitor {
   @Override
   public long accept(Position at, Pages pages, PageReader reader) {
     position = at;
-    int present = source.column().place().definition();
+    int present = source.column().sourceDefinition();
     return decoder()
         .forEach(
             reader,

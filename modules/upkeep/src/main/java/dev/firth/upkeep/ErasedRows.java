@@ -98,6 +98,20 @@ final class ErasedRows {
         SoundBounds.of(entry, columns, table.specWithItsColumns(live.file().specId())).file());
   }
 
+  /** An engine's rewrite leaves out a dropped column, and so may hide the rows for good. */
+  void requireDroppedColumnsIn(ParquetObject file, String uri) {
+    for (int id : tests.keySet()) {
+      if (table.schema().findField(id) == null
+          && FileFields.select(file.schema(), List.of(columns), mapping, leaf -> leaf == id)
+              .leaves()
+              .isEmpty()) {
+        throw new ObstacleException(
+            uri
+                + " lacks a column of the condition that has been dropped, so its rows cannot be told apart. Cancel the erasure, and erase by another column");
+      }
+    }
+  }
+
   /** Whether the rows may have these values, which are by field ID. */
   boolean mayHave(Map<Integer, Object> constants) {
     return constants.entrySet().stream()

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -104,12 +105,24 @@ final class FileEraser {
     if (!rows.mayHave(constants)) {
       return completedFuture(Optional.empty());
     }
+    boolean byEngine =
+        Stream.of(table.dataPrefix(), Keys.imported(table.ref().uuid()))
+            .noneMatch(prefix -> data.location().startsWith(context.storage().uri(prefix)));
     return ParquetObject.use(
         source,
         data.location(),
         data.fileSizeInBytes(),
         file ->
-            rows.positionsIn(file, constants, live.sequence())
+            context
+                .loop()
+                .background(
+                    () -> {
+                      if (byEngine) {
+                        rows.requireDroppedColumnsIn(file, data.location());
+                      }
+                      return file;
+                    })
+                .thenCompose(_ -> rows.positionsIn(file, constants, live.sequence()))
                 .thenCompose(
                     erased ->
                         erased.isEmpty()

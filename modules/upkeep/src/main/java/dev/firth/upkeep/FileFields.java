@@ -135,8 +135,9 @@ final class FileFields implements StandardSchema.Targets {
   @Override
   public StandardSchema.Target of(SchemaTree node) {
     int id = requireNonNull(ids.get(node));
+    Schema schema = schemaWith(id).orElseThrow();
     return new StandardSchema.Target(
-        id, node.name(), schemaWith(id).orElseThrow().findColumnName(id));
+        id, node.name(), schema.findColumnName(id), schema.findField(id).isOptional());
   }
 
   @Override

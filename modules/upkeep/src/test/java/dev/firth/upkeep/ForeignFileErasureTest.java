@@ -158,6 +158,52 @@ final class ForeignFileErasureTest {
   }
 
   @Test
+  void aCopyKeepsADroppedColumnForAnotherErasure() throws IOException {
+    Engine engine = withColumn(Types.LongType.get());
+    append(engine, upload(engine, 3, n -> (long) n));
+    node.logs.add("holds the first step up");
+    start("v=0");
+    ErasureTest.call(node, "PUT", "f", "{'where': ['v=1']}");
+    engine.table().updateSchema().deleteColumn("v").commit();
+    node.logs.clear();
+
+    ErasureTest.awaitState(node, "e", "erased");
+    ErasureTest.awaitState(node, "f", "erased");
+
+    assertThat(engine.numbers()).containsExactly(2);
+  }
+
+  @Test
+  void anEnginesRewriteWithoutTheDroppedColumnIsAnObstacle() throws IOException {
+    Engine engine = withColumn(Types.LongType.get());
+    DataFile original = upload(engine, 3, n -> (long) n);
+    append(engine, original);
+    node.logs.add("holds the first step up");
+    start("v=0");
+    engine.table().updateSchema().deleteColumn("v").commit();
+    DataFile rewritten = engine.upload("rewritten", 3);
+    engine.table().newRewrite().deleteFile(original).addFile(rewritten).commit();
+    node.logs.clear();
+
+    node.loop.advance(600_000);
+
+    assertThat(ErasureTest.call(node, "GET", "e", "").path("obstacles").toString())
+        .contains(rewritten.location(), "dropped");
+  }
+
+  @Test
+  void aCopyWithANanHasNoBounds() throws IOException {
+    Engine engine = withColumn(Types.DoubleType.get());
+    append(engine, upload(engine, 3, n -> n == 2 ? Double.NaN : 20.5));
+
+    erase("n=0");
+
+    assertThat(
+            IcebergGenerics.read(engine.table()).where(Expressions.greaterThan("v", 100.0)).build())
+        .hasSize(1);
+  }
+
+  @Test
   void aPageThatTheHeapHasNoRoomForIsAnObstacle() throws IOException {
     Engine engine = withColumn(Types.BinaryType.get());
     DataFile file = upload(engine, 20, n -> ByteBuffer.allocate(1 << 20).putInt(0, n));

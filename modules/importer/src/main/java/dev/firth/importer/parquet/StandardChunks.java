@@ -84,7 +84,7 @@ final class StandardChunks {
   boolean plansToConvert(RowGroup group, int leaf) {
     StandardColumn column = columns.get(leaf);
     ColumnMetaData chunk = chunk(group, leaf);
-    return !column.keepsValues()
+    return !column.keepsPages()
         || check.faultOfPages(column.source(), chunk) != null
         || chunk.getEncodings().stream()
             .anyMatch(e -> !COPIED.contains(e) && e != Encoding.RLE && e != Encoding.BIT_PACKED);
@@ -133,7 +133,7 @@ final class StandardChunks {
       Input input, List<MapKeyCheck> keys, long rowsBefore, MemoryBudget forPages, boolean measures)
       throws IOException {
     StandardColumn column = input.column;
-    if (!column.keepsValues()
+    if (!column.keepsPages()
         || !ChunkCheck.isReadable(input.chunk.getCodec())
         || (measures && !looksSafe(input.pages, forPages))) {
       return convert(input, keys, rowsBefore, forPages);
@@ -179,7 +179,7 @@ final class StandardChunks {
             calendar.appliesTo(column.source()),
             slice.columns().options().nanos() == ReadOptions.Nanos.TRUNCATE);
     ChunkWriter to = new ChunkWriter(column);
-    int present = column.place().definition();
+    int present = column.sourceDefinition();
     ObjLongConsumer<ColumnReader> copy =
         (from, row) -> {
           if (row == 0) {

@@ -37,7 +37,9 @@ final class TableColumns implements StandardSchema.Targets {
   @Override
   public StandardSchema.@Nullable Target of(SchemaTree node) {
     Field field = fields.get(node);
-    return field == null ? null : new StandardSchema.Target(field.id, field.name, field.path);
+    return field == null
+        ? null
+        : new StandardSchema.Target(field.id, field.name, field.path, !field.required);
   }
 
   @Override

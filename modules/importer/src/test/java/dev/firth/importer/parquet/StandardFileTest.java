@@ -15,6 +15,7 @@ import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.LogicalType;
@@ -140,6 +141,36 @@ final class StandardFileTest {
     assertThat(firstChunk(sample.imported(sample.inferred())).getCodec())
         .isEqualTo(CompressionCodec.ZSTD);
     assertThat(new String(sample.imported(sample.inferred()), ISO_8859_1)).contains(text);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    optional group v {required int32 e;} | v struct<e int> | v e: 7
+    optional group v {required group g {required int32 e;}} | v struct<g struct<e long>> | v g e: 7
+    """)
+  void aRequiredMemberOfAnOptionalStructBecomesOptional(String fields, String columns, String row)
+      throws IOException {
+    ParquetSample sample =
+        new ParquetSample(
+            folder,
+            fields,
+            3,
+            writer -> writer,
+            (group, n) -> {
+              if (n == 0) {
+                fillWithSeven(group);
+              }
+            });
+    byte[] file = sample.imported(columns);
+
+    assertThat(Footers.parse(file, file.length).getSchema().getLast().getRepetition_type())
+        .isEqualTo(FieldRepetitionType.OPTIONAL);
+    assertThat(ParquetSample.checked(file, columns).nullValueCounts()).containsValue(2L);
+    assertThat(sample.row(columns)).isEqualTo(row);
+    assertThat(sample.convertRows(columns)).isEqualTo(3);
   }
 
   @Test

@@ -52,11 +52,15 @@ public final class ChunkWriter {
     this.writer = store.getColumnWriter(schema.getColumns().getFirst());
   }
 
-  /** Takes a number, a boolean, Parquet's {@code Binary} or null, with its levels. */
-  public void write(@Nullable Object value, int repetition, int definition) {
+  /**
+   * Takes a number, a boolean, Parquet's {@code Binary} or null. Only a null needs its definition
+   * level.
+   */
+  public void write(@Nullable Object value, int repetition, int nullLevel) {
     if (values++ > 0 && repetition == 0) {
       store.endRecord();
     }
+    int definition = value == null ? nullLevel : column.place().definition();
     statistics.add(value, definition);
     if (value == null) {
       writer.writeNull(repetition, definition);

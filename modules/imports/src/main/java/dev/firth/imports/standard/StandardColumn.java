@@ -7,6 +7,7 @@ import dev.firth.imports.pages.ValueCheck;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.iceberg.types.Type;
+import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,19 @@ public record StandardColumn(
     return Conversions.isNeedless(source, type);
   }
 
+  /** Whether its levels stay too, so that its pages may be copied. */
+  public boolean keepsPages() {
+    return keepsValues() && sourceDefinition() == place.definition();
+  }
+
+  /** The source's level for a value that is not null. */
+  public int sourceDefinition() {
+    boolean madeOptional =
+        stored.getRepetition_type() == FieldRepetitionType.OPTIONAL
+            && source.getRepetition_type() != FieldRepetitionType.OPTIONAL;
+    return place.definition() - (madeOptional ? 1 : 0);
+  }
+
   /** For the stored values of one chunk. */
   public ChunkStatistics newStatistics() {
     return new ChunkStatistics(stored, place.definition(), MAX_BOUND_BYTES);
@@ -46,6 +60,6 @@ public record StandardColumn(
     // A conversion checks the values that it makes.
     ValueCheck check = keepsValues() ? ValueCheck.of(type) : null;
     return new ChunkDecoder(
-        name, source, place.definition(), place.repetition(), check, keys, createdBy);
+        name, source, sourceDefinition(), place.repetition(), check, keys, createdBy);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Type.TypeID;
 import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.ListType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.MapType;
@@ -28,7 +29,7 @@ public final class StandardSchema {
    * @param name what the new file calls it
    * @param path its full name, for a message
    */
-  public record Target(int id, String name, String path) {}
+  public record Target(int id, String name, String path, boolean optional) {}
 
   /** Where a file's columns go. */
   public interface Targets {
@@ -79,6 +80,17 @@ public final class StandardSchema {
     elements.add(element);
     Place place = parent.below(name, node.optional(), false);
     switch (node) {
+      // Arrow's reader makes up a value for a required member of a null struct, which filters see.
+      case SchemaTree.Leaf leaf
+          when !leaf.optional()
+              && place.definition() > 0
+              && place.repetition() == 0
+              && targets.of(leaf) instanceof Target field
+              && field.optional ->
+          leaf(
+              leaf,
+              element.setRepetition_type(FieldRepetitionType.OPTIONAL),
+              parent.below(name, true, false));
       case SchemaTree.Leaf leaf -> leaf(leaf, element, place);
       case SchemaTree.Group group when group.kind() == TypeID.STRUCT -> {
         element.setNum_children(group.children().size());

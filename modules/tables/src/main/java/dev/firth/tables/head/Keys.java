@@ -182,4 +182,9 @@ public final class Keys {
   public static long leaseFor(long files) {
     return LEASE * (1 + files / 50_000);
   }
+
+  /** The key prefix of the files that imports have added to a table. */
+  public static String imported(UUID table) {
+    return table(table) + "_imported/";
+  }
 }
