@@ -6,7 +6,8 @@ After the import a filter found 0 of 1,000 negative rows, and a delete of `amoun
 **Cause:** the footer's bounds went into the new footer and the manifest. Only old Arrow's decimals were distrusted, by the writer's name.
 
 **Fix:** [statistics come from the pages](../decisions/statistics-from-pages.md), which has the options and the cost. The case for old Arrow is gone.
-A node refuses a worker's bounds if a value lies outside them. Bounds of numbers and times must also be exact, since Spark answers `min()` and `max()` from them.
+A node refuses a worker's bounds if a value lies outside them. Bounds of integers, decimals and times must also be exact, since Spark answers `min()` and `max()` from them.
+The first fix demanded that of floats too. The test of the fix found that it refused pyarrow's file of only infinities, whose least bound is the greatest finite number. Floats' bounds do not reach the manifest, so they may now be loose.
 
 The same mistake was in three more places:
 
@@ -16,4 +17,4 @@ The same mistake was in three more places:
 
 **Tables that were already imported** keep their false statistics until the files are imported again or rewritten.
 
-**Tests:** `FalseStatisticsTest` tells four lies about each of 18 forms of column, with 24 seeds. Parquet's own writer gives the true statistics. On 0.4.0, 21 of its 23 cases fail.
+**Tests:** `FalseStatisticsTest` tells four lies about each of 18 forms of column, with 24 seeds. Parquet's own writer gives the true statistics. On 0.4.0, 21 of its first 23 cases fail.

@@ -7,6 +7,7 @@ import dev.firth.importer.MemoryBudget;
 import dev.firth.imports.footer.Footers;
 import dev.firth.rows.format.Field;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -111,6 +112,16 @@ final class FalseStatisticsTest {
       assertThat(ParquetSample.checked(file, "v date").upperBounds())
           .containsValue(Conversions.toByteBuffer(Types.DateType.get(), 7));
     }
+  }
+
+  @Test
+  void boundsOfFloatsMayBeLooseAsPyarrowsAreForInfinities() throws IOException {
+    ByteBuffer least = Conversions.toByteBuffer(Types.DoubleType.get(), Double.MAX_VALUE);
+    ParquetSample sample =
+        new ParquetSample(folder, "required double v;", row -> row.add(0, Double.POSITIVE_INFINITY))
+            .patch(footer -> chunk(footer).getStatistics().setMin_value(least));
+
+    assertThat(ParquetSample.checked(sample.bytes(), "v double").lowerBounds()).isEmpty();
   }
 
   @Test

@@ -142,8 +142,8 @@ public final class ChunkClaim implements PageWalk.Visitor {
     if (!range.liesWithin(min, max)) {
       return false;
     } else if (min != null && max != null) {
-      // Spark answers min() and max() from the bounds of numbers and times.
-      return bytes || range.reaches(min, max);
+      // Spark answers min() and max() from a manifest's bounds, which other writers' floats lack.
+      return bytes || isOneOf(TypeID.FLOAT, TypeID.DOUBLE) || range.reaches(min, max);
     }
     // Readers then use the deprecated pair, unless its signed order could be wrong for the type.
     return (bytes && !Arrays.equals(stated.getMin(), stated.getMax()))
