@@ -26,3 +26,4 @@ The simulation's checkers now count each table's offsets from its origin, and re
 - I missed [one place that took 0 for an empty bucket](../bugs/idle-reused-name-was-called-damaged.md).
 - I missed the audit's checker too, so its test failed for twenty minutes. It now expects each table's origin.
 - At first the successor of a table that 0.4.0 had dropped started at 0. The test of these fixes showed members that lived through the upgrade skipping 100 of 300 rows.
+- That test also found that Java's members stalled for five minutes if the new table had fewer buckets. They retried a commit in a vanished partition, which the eviction used to end. Such a commit is now out of range too.

@@ -75,7 +75,10 @@ final class OffsetRequests {
                 () ->
                     group
                         .offsets()
-                        .commit(require(sender, found, asked.name(), index), index, committed));
+                        .commit(
+                            require(sender, found, asked.name(), index, committed.offset()),
+                            index,
+                            committed));
         results
             .partitions()
             .add(new OffsetCommitResponsePartition().setPartitionIndex(index).setErrorCode(code));
@@ -221,9 +224,14 @@ final class OffsetRequests {
   }
 
   private static Topic require(
-      Sender sender, Map<String, Topic> found, String name, int partition) {
-    if (found.get(name) instanceof Topic topic && topic.has(partition)) {
-      return topic;
+      Sender sender, Map<String, Topic> found, String name, int partition, long offset) {
+    if (found.get(name) instanceof Topic topic) {
+      // This comes first, since clients retry a commit in an unknown partition for minutes.
+      if (topic.isOfPredecessor(partition, offset)) {
+        throw Errors.OFFSET_OUT_OF_RANGE.exception();
+      } else if (topic.has(partition)) {
+        return topic;
+      }
     }
     throw (sender.mayRead(name)
             ? Errors.UNKNOWN_TOPIC_OR_PARTITION

@@ -75,8 +75,6 @@ final class Offsets {
   void commit(Topic topic, int partition, Committed committed) {
     if (committed.metadata().length() > GroupLimits.METADATA_CHARS) {
       throw Errors.OFFSET_METADATA_TOO_LARGE.exception();
-    } else if (topic.isOfPredecessor(committed.offset())) {
-      throw Errors.OFFSET_OUT_OF_RANGE.exception();
     }
     begin(topic, topic.partitions());
     Map<Integer, Committed> offsets = requireNonNull(tables.get(topic.name())).offsets();

@@ -18,8 +18,10 @@ record Topic(String name, UUID uuid, int firstPartitions, List<Long> starts) {
     return partition >= 0 && partition < partitions();
   }
 
-  /** Whether the offset is one of a dropped table of this name. 0 stands for any table's start. */
-  boolean isOfPredecessor(long offset) {
-    return offset > 0 && offset < starts.getFirst();
+  /**
+   * Whether the offset is one of a dropped table of this name. 0 stands for a partition's start.
+   */
+  boolean isOfPredecessor(int partition, long offset) {
+    return (offset > 0 || !has(partition)) && offset < starts.getFirst();
   }
 }

@@ -243,7 +243,9 @@ class CommittedOffsetsTest extends GroupStories {
   void aTableThatIsMadeAgainTakesNoOffsetOfTheOldOne() {
     JoinGroupResponseData member = joinAlone();
     accept(commit(member, 0, 1_000));
-    cluster.create(TABLE, 4, 5_000);
+    cluster.create(TABLE, 1, 5_000);
+    expect(Errors.OFFSET_OUT_OF_RANGE, commit(member, 2, 0));
+    expect(Errors.OFFSET_OUT_OF_RANGE, commit(member, 3, 7));
     expect(Errors.OFFSET_OUT_OF_RANGE, commit(member, 0, 1_001));
     assertThat(cluster.offsets(node, 0)).containsExactly(-1L);
     accept(commit(member, 0, 5_001));
