@@ -3,6 +3,7 @@ package dev.firth.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,23 @@ final class QuietTableTest extends HistoryFixture {
 
     cluster.loop.advance(2 * LIMIT_MS);
     assertThat(cluster.store.keys(table.dataPrefix())).hasSize(20);
+  }
+
+  @Test
+  void removedRowsOutlastTheOlderVersionsThatThinningKept() {
+    stream(3);
+    cluster.loop.advance(LIMIT_MS - 60_000);
+    drop(UpkeepTest.live(cluster));
+    stream(20);
+
+    cluster.loop.advance(LIMIT_MS - 60_000);
+    Table read = cluster.read();
+    assertThat(read.snapshots())
+        .filteredOn(snapshot -> snapshot.sequenceNumber() == 6)
+        .map(
+            snapshot -> TestCluster.files(read.newScan().useSnapshot(snapshot.snapshotId())).size())
+        .containsExactly(6);
+    Reachable.checkNothingIsMissing(cluster);
   }
 
   @ParameterizedTest

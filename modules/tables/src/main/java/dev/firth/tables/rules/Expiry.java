@@ -172,6 +172,14 @@ public final class Expiry {
         lasting.add(snap.id());
       }
     }
+    // A root that took the place of a young removal would take the removed rows with it.
+    metadata.snapshots().stream()
+        .filter(snap -> lineage.contains(snap.id()) && snap.timestampMs() >= oldestMs)
+        .filter(snap -> snap.changesRows() && !snap.synthetic())
+        .map(snap -> ancestry.get(snap.parent()))
+        .filter(parent -> parent != null && parent.expiredMs().isEmpty())
+        .findFirst()
+        .ifPresent(parent -> lasting.add(parent.id()));
     all.addAll(lasting);
     // Without its copy, a snapshot could be published again, whatever branch and age that has.
     for (Snap snap : metadata.snapshots()) {
