@@ -194,3 +194,20 @@ def test_failures_are_named_and_leave_the_position(cluster: DevCluster, table: s
         client.create_table(table, SCHEMA, key="robot", buckets=2)
         client.writer(table).write(step(0, 200)).result()
         assert code_of(follower) == "not_found"
+
+
+def test_a_time_that_python_cannot_hold_stops_no_follower(cluster: DevCluster, table: str) -> None:
+    far, time = 2**61, pa.timestamp("us", "UTC")
+    stops = pa.map_(pa.string(), pa.list_(pa.struct({"at": time, "n": pa.int64()})))
+    schema = pa.schema({"robot": pa.string(), "day": pa.date32(), "stops": stops})
+    odd = {"robot": "r", "day": -(10**6), "stops": [("a", [{"at": far, "n": 1}, {"at": 0}])]}
+    with firth.Client(cluster.url) as client:
+        client.create_table(table, schema, key="robot")
+        rows = pa.Table.from_pylist([{"robot": "r", "day": 0}, odd, {"robot": "r"}], schema)
+        client.writer(table).write(rows).result()
+        before, got, after = itertools.islice(client.follow(table, "earliest"), 3)
+
+    assert (before["day"], after["day"]) == (datetime.date(1970, 1, 1), None)
+    ((name, (first, second)),) = got["stops"]
+    assert (got["day"], name, first["at"], first["n"]) == (-(10**6), "a", far, 1)
+    assert second == {"at": datetime.datetime.fromtimestamp(0, datetime.UTC), "n": None}

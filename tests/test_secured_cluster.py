@@ -238,3 +238,21 @@ def test_librdkafka_logs_in_by_either_mechanism(secured: Secured) -> None:
     ]
     for login in logins:
         assert "topics.events" in Producer(over_tls | login).list_topics(timeout=60).topics
+
+
+def test_a_follower_fails_only_if_its_next_token_is_refused_too(secured: Secured) -> None:
+    valid, refused = secured.token("admin"), list[str]()
+    with firth.Client(
+        secured.cluster.url,
+        token=lambda: refused.pop() if refused else valid,
+        tls_ca=secured.certificate,
+    ) as client:
+        client.create_table("fleet.renewed", SCHEMA, key="robot")
+        follower = client.follow("fleet.renewed")
+
+        refused += ["outdated"]
+        assert not follower.poll(1)
+        refused += ["outdated"] * 2
+        with pytest.raises(firth.FirthError) as raised:
+            follower.poll(1)
+        assert raised.value.code == "unauthenticated"

@@ -8,7 +8,7 @@ from typing import Any, Self
 
 import pyarrow as pa
 
-from firth._cluster import Cluster, KeptConnection, segment
+from firth._cluster import Answer, Cluster, KeptConnection, segment
 from firth._errors import FirthError, invalid
 from firth._timeouts import HANDOFF_S
 
@@ -93,7 +93,7 @@ class Follower:
         while not self._dicts:
             if self._returned == len(self._rows):
                 self._fetch(_WAIT_S)
-            self._dicts.extend(self._rows.slice(self._returned, _DICTS_AT_ONCE).to_pylist())
+            self._dicts.extend(_as_dicts(self._rows.slice(self._returned, _DICTS_AT_ONCE)))
         row = self._dicts.popleft()
         self._offsets[row["_bucket"]] = row["_offset"] + 1
         self._returned += 1
@@ -114,10 +114,7 @@ class Follower:
     def _fetch(self, wait_s: float) -> None:
         if time.monotonic() - self._learned_nodes_at > _LEARN_NODES_EVERY_S:
             self._learn_nodes()
-        path = f"{self._path}/rows?wait_ms={math.ceil(1000 * wait_s)}"
-        headers, body = self._cluster.request(
-            "POST", path, self.position.encode(), wait_s + HANDOFF_S, _ARROW, self._connection
-        )
+        headers, body = self._ask(wait_s)
         self._next_offsets = _by_bucket(json.loads(headers["Firth-Next-Offsets"]))
         if self._next_offsets:
             self._stamp = headers.get("Firth-Stamp")
@@ -125,6 +122,18 @@ class Follower:
         self._rows, self._returned = pa.ipc.open_stream(body).read_all(), 0
         if not len(self._rows):
             self._finish_answer()
+
+    def _ask(self, wait_s: float) -> Answer:
+        path = f"{self._path}/rows?wait_ms={math.ceil(1000 * wait_s)}"
+        try:
+            return self._cluster.request(
+                "POST", path, self.position.encode(), wait_s + HANDOFF_S, _ARROW, self._connection
+            )
+        except FirthError as error:
+            if error.code != "unauthenticated" or not wait_s:
+                raise
+        # The token may have expired during the wait, and been renewed.
+        return self._ask(0)
 
     def _finish_answer(self) -> None:
         self._offsets |= self._next_offsets
@@ -142,6 +151,25 @@ class Follower:
         nodes = self._cluster.call("GET", self._path)["nodes"]
         self._cluster.nodes.learn([node["url"] for node in nodes])
         self._learned_nodes_at = time.monotonic()
+
+
+def _as_dicts(rows: pa.Table) -> Iterable[dict[str, Any]]:
+    try:
+        return list(rows.to_pylist())
+    except OverflowError:
+        return [_as_python(row) for row in rows.to_struct_array()]
+
+
+def _as_python(value: pa.Scalar) -> Any:
+    """A date or timestamp outside Python's years is given as the number that is stored."""
+    try:
+        return value.as_py()
+    except OverflowError:
+        if pa.types.is_struct(value.type):
+            return {name: _as_python(member) for name, member in value.items()}
+        if pa.types.is_map(value.type):
+            return [(_as_python(entry[0]), _as_python(entry[1])) for entry in value.values]
+        return list(map(_as_python, value.values)) if value.type.num_fields else value.value
 
 
 def _by_bucket(offsets: Any) -> dict[int, int | None]:

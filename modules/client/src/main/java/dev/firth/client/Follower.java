@@ -163,15 +163,26 @@ public final class Follower implements Iterable<FollowedRow> {
     if (IoThread.nowMs() - learnedNodesAtMs > LEARN_NODES_EVERY_MS) {
       learnNodes(api);
     }
-    Duration timeout = Duration.ofMillis(waitMs + Timeouts.HANDOFF_MS);
-    HttpResponse<String> answer =
-        api.exchange("POST", path + "/rows?wait_ms=" + waitMs, position.json(), timeout);
+    HttpResponse<String> answer = ask(waitMs);
     unread.addAll(answer.body().lines().map(Follower::parse).toList());
     headers = answer.headers();
     if (!nextOffsets(headers).isEmpty()) {
       headers.firstValue("Firth-Stamp").ifPresent(position::stamp);
     }
     finishAnswer();
+  }
+
+  private HttpResponse<String> ask(long waitMs) {
+    Duration timeout = Duration.ofMillis(waitMs + Timeouts.HANDOFF_MS);
+    try {
+      return api.exchange("POST", path + "/rows?wait_ms=" + waitMs, position.json(), timeout);
+    } catch (FirthException e) {
+      if (e.code() != ErrorCode.UNAUTHENTICATED || waitMs == 0) {
+        throw e;
+      }
+      // The token may have expired during the wait, and been renewed.
+      return ask(0);
+    }
   }
 
   /** Moves past the gaps that deleted rows leave, and takes on the buckets of a doubling. */
