@@ -70,7 +70,7 @@ def test_each_row_is_written_once_and_in_order_through_two_doublings_and_a_kill(
             doubled.result()
             last = writer.write(rows("python", written), id=f"python:{written}").result()
             assert max(part.bucket for part in last.parts) >= 4
-            assert all(writer.written(robot, ["python:0"]) == [True] for robot in ROBOTS)
+            assert all(writer._used(robot, ["python:0"]) == [True] for robot in ROBOTS)
 
         counts = {"python": written + 1, "http": posted.result()}
         assert post(0)

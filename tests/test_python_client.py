@@ -104,7 +104,8 @@ def test_a_restarted_robot_resumes_its_spool(client: firth.Client, table: str) -
 
     after = client.writer(table)
 
-    assert after.written("r", ids) == [True, True, False, True, False]
+    spool = {write_id: {"robot": "r", "n": n} for n, write_id in enumerate(ids)}
+    assert after.written("r", spool) == [True, True, False, True, False]
     assert after.write({"robot": "r", "n": 3}, id=ids[3]).result().parts[0].duplicate
     assert after.next_id() != before.next_id()
 
@@ -214,7 +215,7 @@ def test_written_finds_the_bucket_of_any_key(
 
     writer.write({"k": key}, id="w:1").result()
 
-    assert writer.written(key, ["w:1", "w:2"]) == [True, False]
+    assert writer.written(key, {"w:1": {"k": key}, "w:2": {"k": key}}) == [True, False]
 
 
 def test_a_writer_never_moves_to_a_new_table_of_its_name(client: firth.Client, table: str) -> None:

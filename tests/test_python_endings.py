@@ -244,7 +244,7 @@ def test_a_child_of_multiprocessing_ends_as_a_program_does(
     )
 
     assert done.returncode == status
-    assert all(client.writer(table).written("r", [f"child:{n}" for n in range(101)]))
+    assert all(client.writer(table)._used("r", [f"child:{n}" for n in range(101)]))
 
 
 IMPORTING_CHILD = """
@@ -349,4 +349,4 @@ def test_nor_on_when_the_writer_is_made(
     )
 
     assert (done.returncode, "A write failed" in done.stderr) == (1, True), done.stderr
-    assert client.writer(table).written("r", ["late:1"]) == [True]
+    assert client.writer(table)._used("r", ["late:1"]) == [True]

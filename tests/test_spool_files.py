@@ -1,15 +1,21 @@
 """A spool notices every confirmed byte that leaves its folder, and no crash looks like that."""
 
+import contextlib
+import errno
 import itertools
 import os
 from pathlib import Path
 
 import pytest
 
+import firth
+from firth._spool.refusals import Refusals
+from firth._spool.segment import Segment
 from firth._spool.spool import Spool
 
 # Two records fill a segment.
 MAX_BYTES = 16 * 200
+ONE_SEGMENT = 1 << 20
 RECORDS = [bytes([n]) * 100 for n in range(6)]
 
 
@@ -24,8 +30,8 @@ def drain(spool: Spool) -> list[bytes | None]:
     return found
 
 
-def filled(folder: Path) -> Spool:
-    spool = Spool(folder, MAX_BYTES)
+def filled(folder: Path, max_bytes: int = MAX_BYTES) -> Spool:
+    spool = Spool(folder, max_bytes)
     for record in RECORDS:
         spool.append(record)
     return spool
@@ -99,3 +105,112 @@ def test_no_power_cut_raises_a_false_alarm(tmp_path: Path, monkeypatch: pytest.M
             if data is not None:
                 (folder / name).write_bytes(data)
         assert None not in drain(Spool(folder, MAX_BYTES)), image
+
+
+def remove(spool: Spool, count: int) -> None:
+    for record in itertools.islice(iter(spool.read, None), count):
+        spool.remove(record)
+
+
+def no_space(*_: object) -> None:
+    raise OSError(errno.ENOSPC, "No space left")
+
+
+@pytest.mark.parametrize("is_put_back", [False, True])
+def test_a_file_is_read_again_only_if_damage_that_was_passed_is_mended(
+    tmp_path: Path, is_put_back: bool
+) -> None:
+    filled(tmp_path, ONE_SEGMENT).close()
+    (file,) = tmp_path.glob("0*")
+    whole = file.read_bytes()
+    file.write_bytes(whole.replace(RECORDS[1], RECORDS[0]))
+    for _ in range(2):
+        with contextlib.closing(Spool(tmp_path, ONE_SEGMENT)) as spool:
+            remove(spool, 2)
+    if is_put_back:
+        file.write_bytes(whole)
+
+    assert drain(Spool(tmp_path, ONE_SEGMENT)) == RECORDS[0 if is_put_back else 4 :]
+
+
+def test_a_disk_with_no_room_for_the_cursor_is_emptied(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    spool, pwrite = filled(tmp_path), os.pwrite
+
+    def overwrite(descriptor: int, data: bytes, offset: int) -> int:
+        if offset + len(data) > os.fstat(descriptor).st_size:
+            no_space()
+        return pwrite(descriptor, data, offset)
+
+    monkeypatch.setattr(os, "pwrite", overwrite)
+    assert drain(spool) == RECORDS
+
+
+@pytest.mark.parametrize("sent_before", [0, 6])
+def test_a_file_that_a_full_disk_has_ended_is_deleted_once_it_is_sent(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, sent_before: int
+) -> None:
+    with contextlib.closing(filled(tmp_path, ONE_SEGMENT)) as spool:
+        remove(spool, sent_before)
+        monkeypatch.setattr(Segment, "append", no_space)
+        with pytest.raises(OSError, match="No space"):
+            spool.append(b"more")
+        remove(spool, 6)
+
+        assert not list(tmp_path.glob("0*"))
+
+
+def test_a_record_that_cannot_be_set_aside_stays_and_frees_the_room_behind_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Refusals, "add", no_space)
+    spool = filled(tmp_path)
+    for expected in RECORDS, RECORDS[2:3]:
+        spool.queue_held()
+        records = list(iter(spool.read, None))
+        assert [record.data for record in records] == expected
+        for record in records:
+            if record.data == RECORDS[2]:
+                spool.set_aside(record, "invalid", "It does not fit")
+            spool.remove(record)
+        with pytest.raises(firth.FirthError, match=r"Left in.*No space.*does not fit"):
+            spool.report_failures()
+    spool.close()
+
+    assert drain(Spool(tmp_path, MAX_BYTES)) == RECORDS[2:3]
+
+
+def test_a_failure_is_reported_once_by_whichever_run_asks_first(tmp_path: Path) -> None:
+    with contextlib.closing(filled(tmp_path)) as spool:
+        record = spool.read()
+        assert record
+        spool.set_aside(record, "too_large", "It does not fit")
+        spool.remove(record)
+    drain(Spool(tmp_path, MAX_BYTES))
+
+    with contextlib.closing(Spool(tmp_path, MAX_BYTES)) as spool:
+        with pytest.raises(firth.FirthError, match="does not fit") as raised:
+            spool.report_failures()
+        assert raised.value.code == "too_large"
+    with contextlib.closing(Spool(tmp_path, MAX_BYTES)) as spool:
+        spool.report_failures()
+
+
+def test_the_last_record_is_missed_even_after_a_power_cut(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    index, synced = tmp_path / "index", []
+
+    def sync(descriptor: int) -> None:
+        if os.path.samestat(os.fstat(descriptor), index.stat()):
+            synced.append(index.read_bytes())
+
+    monkeypatch.setattr(os, "fsync", sync)
+    with contextlib.closing(filled(tmp_path, ONE_SEGMENT)):
+        at_the_cut = synced[-1]
+    index.write_bytes(at_the_cut)
+    (file,) = tmp_path.glob("0*")
+    file.write_bytes(file.read_bytes()[:-1] + b"?")
+
+    assert drain(Spool(tmp_path, ONE_SEGMENT)) == [*RECORDS[:5], None]

@@ -4,11 +4,12 @@ import datetime
 import numbers
 import sys
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Protocol
 
 import pyarrow as pa
 
+from firth import _gaps
 from firth._errors import invalid
 
 _PERIOD = "pandas.period"
@@ -20,18 +21,38 @@ class ArrowStream(Protocol):
     def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
 
 
-def as_arrow(rows: Any, target: pa.Schema) -> pa.Table | None:
+def as_arrow(rows: Any, target: pa.Schema, may_defer: bool = False) -> pa.Table | None:
     """The rows, perhaps in the caller's own memory, or None if they are plain Python.
 
     The target's types only tell where a NaN inside a pandas cell stands for a missing value.
+    With `may_defer`, that is left to `with_gaps_decided` wherever the target has no type.
     """
     if _is_frame_of("pandas", rows):
-        table = _from_pandas(rows, dict(_types(target)))
+        table = _from_pandas(rows, types_by_path(target), may_defer)
     elif (table := _from_arrow(rows)) is None:
         return None
     _require_no_range_index(table)
     _require_no_periods(table.schema)
     return table
+
+
+def with_gaps_decided(
+    rows: pa.Table | list[Any], target_for: Callable[[set[str]], pa.Schema]
+) -> pa.Table | list[Any]:
+    """Finishes what `as_arrow` has deferred. `target_for` gets the paths whose types matter."""
+    if isinstance(rows, list) or not _gaps.has_undecided(rows):
+        return rows
+    types = types_by_path(target_for(_gaps.undecided_among(types_by_path(rows.schema))))
+    return pa.table(
+        {
+            name: _gaps.decided(rows[name].combine_chunks(), name, types)
+            for name in rows.column_names
+        }
+    )
+
+
+def types_by_path(schema: pa.Schema) -> dict[str, pa.DataType]:
+    return dict(_types(schema))
 
 
 def _require_no_periods(schema: pa.Schema) -> None:
@@ -75,13 +96,13 @@ def _is_frame_of(library: str, rows: object) -> bool:
     return isinstance(rows, getattr(sys.modules.get(library), "DataFrame", ()))
 
 
-def _from_pandas(frame: Any, types: dict[str, pa.DataType]) -> pa.Table:
+def _from_pandas(frame: Any, types: dict[str, pa.DataType], may_defer: bool) -> pa.Table:
     frame = _with_index_as_columns(frame)
     columns: dict[str, pa.Array] = {}
     for label, values in frame.items():
         if (name := str(label)) in columns:
             raise invalid(f"Column '{name}' is given twice")
-        columns[name] = _column(name, values, types)
+        columns[name] = _column(name, values, types, may_defer)
     return pa.table(columns)
 
 
@@ -122,14 +143,14 @@ def _require_no_range_index(table: pa.Table) -> None:
             )
 
 
-def _column(name: str, values: Any, types: dict[str, pa.DataType]) -> pa.Array:
+def _column(name: str, values: Any, types: dict[str, pa.DataType], may_defer: bool) -> pa.Array:
     try:
         if values.dtype == "category":
             _Objects(name, values.cat.categories.astype(object), types)
         elif values.dtype == object:
             cells = values.to_numpy(copy=True)
             cells[values.isna().to_numpy()] = None
-            return _Objects(name, cells, types).to_arrow()
+            return _Objects(name, cells, types).to_arrow(may_defer)
         return pa.array(values, from_pandas=True)
     except (pa.ArrowException, ValueError, OverflowError) as error:
         raise invalid(f"Column '{name}' has no Arrow form: {error}") from error
@@ -149,11 +170,16 @@ class _Objects:
         self._with_nan: set[str] = set()
         self._numbers: dict[str, set[type]] = defaultdict(set)
         self._has_masks = False
+        self._containers: set[str] = set()
+        self._deferred: set[str] = set()
         for cell in cells:
             self._see(column, cell)
         self._misread = {path for path, kinds in self._numbers.items() if _is_misread(kinds)}
 
-    def to_arrow(self) -> pa.Array:
+    def to_arrow(self, may_defer: bool) -> pa.Array:
+        if may_defer:
+            unknown = self._with_nan - self._types.keys()
+            self._deferred = {path for path in unknown if not self._nan_is_missing(path)}
         if self._with_nan or self._has_masks or self._misread:
             return pa.array([self._plain(self._column, cell) for cell in self._cells])
         return pa.array(self._cells, from_pandas=True)
@@ -162,7 +188,7 @@ class _Objects:
         """pandas marks a missing value with NaN. Among floats inside a cell, it is a value."""
         if path in self._types:
             return not pa.types.is_floating(self._types[path])
-        return self._kinds.get(path, "numbers") != "numbers"
+        return path in self._containers or self._kinds.get(path, "numbers") != "numbers"
 
     def _plain(self, path: str, value: Any) -> Any:
         """The value with None for whatever is missing, and no number that pyarrow would bend."""
@@ -173,7 +199,10 @@ class _Objects:
             return tuple(items) if isinstance(value, tuple) else items
         if _is_missing(value) or (_is_nan(value) and self._nan_is_missing(path)):
             return None
-        return _builtin(path, value) if path in self._misread else value
+        value = _builtin(path, value) if path in self._misread else value
+        if path in self._deferred:
+            return _gaps.undecided(None if _is_nan(value) else value, bool(_is_nan(value)))
+        return value
 
     def _see(self, path: str, value: Any) -> None:
         masked = isinstance(value, getattr(sys.modules.get("numpy.ma"), "MaskedArray", ()))
@@ -181,9 +210,11 @@ class _Objects:
         if _is_number(value):
             self._numbers[path].add(type(value))
         if isinstance(value, dict):
+            self._containers.add(path)
             for name, item in value.items():
                 self._see(f"{path}.{name}", item)
         elif _is_list(value):
+            self._containers.add(path)
             # An array's items are all alike, unless they are objects.
             alike = not masked and getattr(getattr(value, "dtype", None), "kind", "O") != "O"
             if alike and (value != value).any():

@@ -7,6 +7,7 @@ from typing import Any
 
 from firth._errors import FirthError, from_json, unavailable
 from firth._ids import WriteIds
+from firth._offsets import OffsetWatch
 from firth._outcomes import Outcomes
 from firth._receipt import Part, Receipt, RescuedRow
 from firth._repeats import Repeats
@@ -34,7 +35,9 @@ class Pipeline:
     leaves only a node that is silent.
     """
 
-    def __init__(self, table: Table, outcomes: Outcomes, ids: WriteIds) -> None:
+    def __init__(
+        self, table: Table, outcomes: Outcomes, ids: WriteIds, offsets: OffsetWatch
+    ) -> None:
         self._ids = ids
         self._table = table
         self._outcomes = outcomes
@@ -64,7 +67,7 @@ class Pipeline:
         self._failures = 0
         self._last_trouble = "no answer"
         self._epochs: dict[int, int] = {}
-        self._end_offsets: dict[int, int] = {}
+        self._offsets = offsets
         self._may_move = False
         self._thread = threading.Thread(target=self._run, name="firth-pipeline", daemon=True)
         self._thread.start()
@@ -256,23 +259,8 @@ class Pipeline:
             for bad in answer.get("bad_rows", ())
         )
         write = self._sent.popleft()
-        write.end(self._went_back(parts) or Receipt(write.id, parts, bad_rows))
-
-    def _went_back(self, parts: tuple[Part, ...]) -> FirthError | None:
-        """A writer's offsets rise in each bucket, so a lower one shows that rows are gone."""
-        failure = None
-        for part in parts:
-            if part.duplicate or part.offset is None:
-                continue
-            if part.offset < (reached := self._end_offsets.get(part.bucket, 0)):
-                failure = FirthError(
-                    "conflict",
-                    f"It was written, but at offset {part.offset} of bucket {part.bucket}, where"
-                    f" earlier writes had reached {reached}. The cluster has gone back to an older"
-                    " copy of its store. Send the writes since that copy again under their IDs",
-                )
-            self._end_offsets[part.bucket] = part.offset + part.rows
-        return failure
+        went_back = self._offsets.check(self._table.uuid, write.id, parts)
+        write.end(went_back or Receipt(write.id, parts, bad_rows))
 
     def _watch(self) -> None:
         now = time.monotonic()

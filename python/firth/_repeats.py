@@ -36,7 +36,7 @@ class Repeats:
         """
         revision = self._table.converter.revision
         forms = {
-            write: self._other_roundings(write, code)
+            write: self._other_forms(write, code)
             for write, code in refused.items()
             if write.revision == revision and not write.compared
         }
@@ -57,9 +57,13 @@ class Repeats:
             self._stream.close()
         self._stream = None
 
-    def _other_roundings(self, write: Write, code: str) -> Iterator[_messages.Batch]:
-        """The same dicts as JSON rounds them and, after a `conflict`, in the earlier schemas."""
-        if not (write.dicts and _has_float32(pa.struct(write.batch.schema))):
+    def _other_forms(self, write: Write, code: str) -> Iterator[_messages.Batch]:
+        """The same dicts as JSON rounds them and, after a `conflict`, in the earlier schemas.
+
+        Dicts that do not fit may have been taken without their nulls for a dropped column.
+        """
+        may_have_fitted = code == "id_reused" and write.batch.is_typed_json
+        if not (write.dicts and (may_have_fitted or _has_float32(pa.struct(write.batch.schema)))):
             return
         converters = [self._table.converter]
         if code == "conflict":

@@ -103,12 +103,15 @@ class DictConverter:
     pyarrow alone would drop unknown keys, cut 1.5 to 1 and take a local time for UTC.
     """
 
-    def __init__(self, schema: pa.Schema, revision: int = 0, checksum: int = 0) -> None:
+    def __init__(
+        self, schema: pa.Schema, revision: int = 0, checksum: int = 0, key: str | None = None
+    ) -> None:
         self.schema = schema
         self.revision = revision
         self.checksum = checksum
-        self._clean = _struct(list(schema))
-        self._columns = [_Column(field) for field in schema]
+        fields = [field.with_nullable(False) if field.name == key else field for field in schema]
+        self._clean = _struct(fields)
+        self._columns = [_Column(field) for field in fields]
         self._names = frozenset(schema.names)
 
     def convert(self, rows: list[Any]) -> pa.Table:

@@ -5,6 +5,7 @@ import pyarrow as pa
 
 from firth._cluster import Cluster, segment
 from firth._errors import FirthError
+from firth._frames import types_by_path
 from firth._json import as_lines
 from firth._messages import BatchCopier
 from firth._rows import DictConverter
@@ -50,6 +51,12 @@ class Table:
         converter = self.converter
         return converter.convert(dicts), converter
 
+    def schema_with(self, paths: set[str]) -> pa.Schema:
+        """Its columns. Before it lacks any of these, it asks whether they have changed."""
+        if not paths <= types_by_path(self.converter.schema).keys():
+            self.reload()
+        return self.converter.schema
+
     def as_lines(self, dicts: list[Any]) -> bytes:
         return as_lines(dicts, self.converter.schema)
 
@@ -64,6 +71,16 @@ class Table:
                 raise
             return False
         return True
+
+    def knows(self, write_id: str) -> bool:
+        """Whether a durable write has this ID. False if the token may not use the ID."""
+        try:
+            answer = self.cluster.call("POST", f"{self.path}/written", {"ids": [write_id]})
+        except FirthError as error:
+            if error.code not in ("forbidden", "invalid"):
+                raise
+            return False
+        return bool(answer["written"][0])
 
     def require_writable(self, unused_id: str) -> None:
         """Sends a write of no rows, which fails only if the link, the token or the table does."""
@@ -115,8 +132,10 @@ class Table:
         # Whether the table adds or rescues what does not fit, and whether it ever may have.
         self.takes_misfits = any(rules.get(name, "refuse") != "refuse" for name in _MISFIT_RULES)
         self.has_had_rules = "rules" in description
+        names = {field["id"]: field["name"] for field in schema["fields"]}
+        key = names.get(description.get("key_field_id"))
         self.converter = DictConverter(
-            to_arrow(schema), description["revision"], schema.get("checksum", 0)
+            to_arrow(schema), description["revision"], schema.get("checksum", 0), key
         )
         self.cluster.nodes.learn([node["url"] for node in description["nodes"]])
 

@@ -2,7 +2,7 @@ import base64
 import os
 import threading
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from typing import Any, Self
 
@@ -12,6 +12,7 @@ from firth import _exit
 from firth._errors import FirthError, unavailable
 from firth._frames import as_arrow
 from firth._ids import WriteIds, require_valid
+from firth._offsets import OffsetWatch
 from firth._outcomes import Failures, Outcomes, Pending
 from firth._pipeline import Pipeline
 from firth._receipt import Receipt
@@ -45,7 +46,7 @@ class Writer:
         self._process = os.getpid()
         self._closed = False
         self._outcomes = Outcomes(self._told)
-        self._pipeline = Pipeline(table, self._outcomes, self._ids)
+        self._pipeline = Pipeline(table, self._outcomes, self._ids, OffsetWatch())
         _exit.close_at_exit(self.close)
 
     @property
@@ -80,15 +81,17 @@ class Writer:
             result.set_result(Receipt(write_id, ()))
         return result
 
-    def written(self, key: Any, ids: Mapping[str, Rows] | Sequence[str]) -> list[bool]:
-        """Which of these writes, which all hold this key, are durable; in the order given.
+    def written(self, key: Any, ids: Mapping[str, Rows]) -> list[bool]:
+        """Which of these writes, which all hold this key, are durable with these very rows.
 
-        Given rows by their IDs, it sends those under used IDs to be compared, and writes nothing.
-        Given only IDs, it says whether each has been used, perhaps for other rows.
+        The answers are in the order given. The rows under used IDs are sent to be compared, and
+        nothing is written.
         """
-        used = self._used(key, list(ids))
         if not isinstance(ids, Mapping):
-            return used
+            raise TypeError(
+                "Give the rows by their IDs, as an ID may have been used for other rows"
+            )
+        used = self._used(key, list(ids))
         self._require_free_to_wait()
         comparisons = [
             self._send(write_id, rows, compare_only=True) if is_used else None
@@ -102,6 +105,8 @@ class Writer:
             body = {"key": _spelled(key), "ids": ids[start : start + _IDS_PER_REQUEST]}
             answer = self._table.cluster.call("POST", f"{self._table.path}/written", body)
             answers += answer["written"]
+        # The answers are those of whichever table had the name, and this raises if that is another.
+        self._table.reload()
         return answers
 
     def wait_visible(self, write: Receipt | Future[Receipt], timeout_s: float = 30) -> None:

@@ -58,6 +58,21 @@ def sync_folder(folder: Path) -> None:
         os.close(descriptor)
 
 
+def save_file(path: Path, data: bytes) -> None:
+    """Makes or replaces the file in one step, and returns once it is on the disk."""
+    make_folder(path.parent)
+    unfinished = path.with_name("unfinished")
+    try:
+        with unfinished.open("wb") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        unfinished.replace(path)
+    finally:
+        unfinished.unlink(missing_ok=True)
+    sync_folder(path.parent)
+
+
 def make_folder(folder: Path) -> None:
     if not folder.is_dir():
         make_folder(folder.parent)

@@ -14,7 +14,6 @@ from firth._spool.index import Slot, stem_of
 
 SUFFIX = ".python"
 HEADER = struct.Struct(">8sII")
-CURSOR_BYTES = 12
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,14 +38,15 @@ class Segment:
     The marker is random and is in the file's name. So neither a row's bytes, nor the blocks of a
     deleted file that a power cut exposes, can pass for a record.
 
-    The index has its confirmed length, which tells damage from a torn write. Only the first length
-    is synced, so after a power cut the index may say too little, but never too much.
+    The index has its confirmed length, which tells damage from a torn write.
     """
 
     def __init__(self, path: Path, slot: Slot, confirmed: int = 0, is_new: bool = False) -> None:
         self.path = path
         self.slot = slot
         self.confirmed = confirmed
+        # The end of its last record that could not be set aside, and so has no other copy.
+        self.held_until = 0
         self._marker = bytes.fromhex(path.stem.partition("-")[2])
         self._file = path.open("xb", buffering=0) if is_new else None
         # Confirmed bytes that are gone are read as damage.
@@ -81,10 +81,10 @@ class Segment:
 
     def confirm(self, length: int) -> None:
         """Lists so many bytes, which are on the disk, in the index."""
-        is_first, self.confirmed = not self.confirmed, length
+        self.confirmed = length
         # The record is safe and will be sent, so a full disk here must not fail its write.
         with contextlib.suppress(OSError):
-            self.slot.save(self.path.stem, length, sync=is_first)
+            self.slot.save(self.path.stem, length, sync=True)
 
     def confirm_unlisted(self) -> None:
         """Lists the records that the index has missed, through a crash or its own loss."""
@@ -108,6 +108,17 @@ class Segment:
         """Zero, unless the cursor is a sound one of this file."""
         offset = int.from_bytes(cursor[:8])
         return offset if cursor == self.cursor_at(offset) else 0
+
+    def checksum(self) -> bytes:
+        """Of the whole file, as it is now."""
+        return zlib.crc32(self.path.read_bytes() if self.path.exists() else b"").to_bytes(4)
+
+    def cut_after_held(self) -> None:
+        # In this order, no crash leaves the file shorter than the index says.
+        self.slot.save(self.path.stem, self.held_until, sync=True)
+        if self.path.exists() and self.path.stat().st_size > self.held_until:
+            os.truncate(self.path, self.held_until)
+        self.size = self.confirmed = self.held_until
 
     def delete(self) -> None:
         # In this order, no crash leaves a listed segment without its file.

@@ -4,12 +4,15 @@ import logging
 import queue
 import threading
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from firth._cluster import Cluster
-from firth._errors import FirthError
+from firth._errors import FirthError, invalid
+from firth._frames import with_gaps_decided
 from firth._ids import WriteIds
-from firth._outcomes import Failures, Outcomes
+from firth._offsets import OffsetWatch
+from firth._outcomes import Outcomes
 from firth._pipeline import Pipeline
 from firth._receipt import Receipt
 from firth._spool import stored
@@ -23,8 +26,9 @@ _LOG = logging.getLogger("firth")
 _WINDOW_WRITES = 4096
 _WINDOW_BYTES = 16 << 20
 _LONGEST_PAUSE_S = 5.0
+_MISFITS = ("invalid", "too_large")
 # The codes that may be a write's own fault. Any other says that the table is out of reach.
-_OWN_FAULTS = ("invalid", "too_large", "id_reused", "forbidden", "conflict")
+_OWN_FAULTS = (*_MISFITS, "id_reused", "forbidden", "conflict")
 _AFTER_DAMAGE = (
     "Later writes go on. If you have a whole copy of the file, close the writer and put it back"
 )
@@ -68,8 +72,7 @@ class Sender:
         self._cluster.compress = True
         self._name = table
         self._ids = ids
-        self._refusals = Failures()
-        self._reporting = threading.RLock()
+        self._offsets = OffsetWatch(self._report_loss)
         self._settled = 0
         self._work = _Bell()
         self._hurry = _Bell()
@@ -90,11 +93,6 @@ class Sender:
         self.hurry()
         self._thread.join(timeout_s)
 
-    def report_refusals(self) -> None:
-        with self._reporting:
-            refusals, self._refusals = self._refusals, Failures()
-        refusals.raise_if_any()
-
     def _run(self) -> None:
         failures = 0
         while not self._stopped:
@@ -114,7 +112,8 @@ class Sender:
         self.trouble = None
         self._ids.fit(table.first_seen_buckets)
         self._spool.rewind()
-        pipeline = Pipeline(table, Outcomes(lambda _: None), self._ids)
+        self._offsets = self._offsets.successor()
+        pipeline = Pipeline(table, Outcomes(lambda _: None), self._ids, self._offsets)
         try:
             self._send_all(table, pipeline)
         finally:
@@ -145,26 +144,50 @@ class Sender:
             self.wake()
 
         if record.intact:
-            sent.id, rows = stored.decode(record.data)
             try:
-                pipeline.submit(Write.of(sent.id, rows, table, end))
+                pipeline.submit(self._prepare(sent, table, end))
             except FirthError as misfit:
                 # A failed look at the table ends the attempt, before a later write can pass.
-                if misfit.code not in ("invalid", "too_large"):
+                if misfit.code not in _MISFITS:
                     raise
                 table.require_writable(self._ids.unused)
                 end(misfit)
         return sent
 
+    def _prepare(
+        self, sent: _Sent, table: Table, end: Callable[[Receipt | FirthError], None]
+    ) -> Write:
+        """Any error is the write's own if it comes again just after the table has answered."""
+
+        def convert() -> Write:
+            sent.id, rows = stored.decode(sent.record.data)
+            return Write.of(sent.id, with_gaps_decided(rows, table.schema_with), table, end)
+
+        try:
+            return convert()
+        except FirthError:
+            raise
+        except Exception:
+            table.require_writable(self._ids.unused)
+        try:
+            return convert()
+        except (FirthError, MemoryError):
+            raise
+        except Exception as error:
+            raise invalid(f"The client cannot convert it: {error!r:.200}") from error
+
     def _settle(self, sent: _Sent, table: Table, pipeline: Pipeline) -> None:
         record, error = sent.record, sent.outcome
         if isinstance(error, FirthError):
-            # A later write's `conflict` may only tell of a restore. Sent again, it is a duplicate.
+            # A `conflict` is final only in an attempt that has just looked the table up.
             may_pass = error.code not in _OWN_FAULTS or (error.code == "conflict" and self._settled)
             if may_pass or pipeline.has_given_up():
                 raise error
+            # An earlier run may have sent it while it still fitted. No other write has its ID.
+            is_stored = bool(sent.id) and error.code in _MISFITS and table.knows(sent.id)
             table.require_writable(self._ids.unused)
-            self._set_aside(record, error.code, f"Write {sent.id}: {error}")
+            if not is_stored:
+                self._set_aside(record, error.code, f"Write {sent.id}: {error}")
         elif not record.intact:
             self._skip(record)
         self._spool.remove(record)
@@ -184,8 +207,8 @@ class Sender:
             self._set_aside(record, "invalid", f"{cause} {where}. {_AFTER_DAMAGE}")
 
     def _set_aside(self, record: Record, code: str, reason: str) -> None:
-        self._spool.keep_as_refused(record, f"{code}: {reason}")
-        message = f"Set aside in {self._spool.refusals.folder}. {reason}"
-        _LOG.error("%s", message)
-        with self._reporting:
-            self._refusals.add(FirthError(code, message))
+        _LOG.error("%s", self._spool.set_aside(record, code, reason))
+
+    def _report_loss(self, failure: FirthError) -> None:
+        self._spool.add_failure(failure)
+        _LOG.error("%s", failure)

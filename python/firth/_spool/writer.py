@@ -13,7 +13,7 @@ from firth import _exit
 from firth._catalog import split
 from firth._cluster import Cluster, segment
 from firth._errors import unavailable
-from firth._frames import as_arrow
+from firth._frames import as_arrow, with_gaps_decided
 from firth._ids import MOST_BUCKETS, WriteIds, require_valid
 from firth._rows import Rows, listed
 from firth._spool import stored
@@ -67,7 +67,7 @@ class SpooledWriter:
         """
         self._require_own_process()
         known = self._sender.table
-        table = as_arrow(rows, known.converter.schema if known else pa.schema([]))
+        table = as_arrow(rows, known.converter.schema if known else pa.schema([]), may_defer=True)
         values = listed(rows) if table is None else table
         with self._lock:
             write_id = self._ids.next()
@@ -89,19 +89,22 @@ class SpooledWriter:
         if not self._spool.wait_until_removed(self._patience_s if timeout_s is None else timeout_s):
             trouble = self._sender.trouble or "no answer yet"
             raise unavailable(f"{self.pending_bytes} bytes are still in the spool: {trouble}")
-        self._sender.report_refusals()
+        self._spool.report_failures()
 
     def refused(self) -> Iterator[RefusedWrite]:
         """The writes that have been set aside, by any run, oldest first."""
         refusals = self._spool.refusals
         for file in refusals.writes():
             write_id, rows = stored.decode(file.read_bytes())
+            rows = with_gaps_decided(rows, lambda _: pa.schema([]))
             yield RefusedWrite(write_id, refusals.reason(file), rows, file)
 
     def resend_refused(self) -> None:
         """Puts those writes at the end of the spool, under their IDs."""
         self._require_own_process()
         with self._lock:
+            self._spool.queue_held()
+            self._sender.wake()
             for file in self._spool.refusals.writes():
                 self._spool.append(file.read_bytes(), bounded=False)
                 self._spool.refusals.remove(file)
@@ -117,12 +120,12 @@ class SpooledWriter:
             self._closed = True
             _exit.forget(self.close)
             closing.callback(self._spool.close)
+            closing.callback(self._spool.report_failures)
             closing.callback(self._sender.stop, _POLL_S)
             deadline = time.monotonic() + _CLOSING_S
             while not self._sender.trouble and time.monotonic() < deadline:
                 if self._spool.wait_until_removed(_POLL_S):
                     break
-        self._sender.report_refusals()
 
     def __enter__(self) -> Self:
         return self

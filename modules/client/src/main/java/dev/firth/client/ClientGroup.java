@@ -58,7 +58,7 @@ public final class ClientGroup implements AutoCloseable {
         new FirthClient(
             api,
             tables,
-            new Outbox(session, settings.maxInFlightBytes()),
+            new Outbox(session, settings.maxInFlightBytes(), new OffsetWatch(null)),
             writer,
             (spool, table) -> newSender(spool, table, writer, token),
             closed -> {
@@ -82,7 +82,7 @@ public final class ClientGroup implements AutoCloseable {
         spool,
         table,
         settings.giveUpAfter(),
-        patience -> {
+        (patience, offsets) -> {
           Api api = new Api(http, nodes, token, patience);
           KnownTable known = tables.find(table, api);
           // While the link was down, the table may have been replaced, and so may the nodes.
@@ -90,7 +90,10 @@ public final class ClientGroup implements AutoCloseable {
           Session session = newSession(token, patience, true);
           session.haltAtFirstGap();
           return new TableWriter(
-              known, api, new Outbox(session, settings.maxInFlightBytes()), new WriteIds(writer));
+              known,
+              api,
+              new Outbox(session, settings.maxInFlightBytes(), offsets),
+              new WriteIds(writer));
         });
   }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a client's callers hand writes to its I/O thread, and wait for room or for the end. */
 final class Outbox {
-  final OffsetWatch offsets = new OffsetWatch();
+  final OffsetWatch offsets;
 
   private final Session session;
   private final long maxBytes;
@@ -25,7 +25,8 @@ final class Outbox {
   private boolean disconnected;
   private Failures failures = new Failures();
 
-  Outbox(Session session, long maxBytes) {
+  Outbox(Session session, long maxBytes, OffsetWatch offsets) {
+    this.offsets = offsets;
     this.session = session;
     this.maxBytes = maxBytes;
   }

@@ -88,6 +88,11 @@ final class PendingWrite implements Write.Listener, Source {
   }
 
   @Override
+  public boolean hasBucket(int bucket) {
+    return bucket < table.layout(api).buckets();
+  }
+
+  @Override
   public @Nullable Payload encodeAgain() {
     tried = table.layout(api);
     Rows.Source source = source();
@@ -138,7 +143,7 @@ final class PendingWrite implements Write.Listener, Source {
 
   @Override
   public void acknowledged(Write write, List<Answer.Ack> acks) {
-    Answer.Refusal wentBack = outbox.offsets.check(table, write.number(), acks);
+    Answer.Refusal wentBack = outbox.offsets.check(table, id, write.number(), acks);
     if (wentBack != null) {
       refused(write, wentBack);
       return;

@@ -43,7 +43,7 @@ public final class RowsBuilder {
    * asks whether the table has changed. A row that is refused leaves the builder as it was.
    */
   public RowsBuilder add(Object row) {
-    addCopy(Snapshot.of(row));
+    addCopy(Snapshot.ofRow(row));
     return this;
   }
 

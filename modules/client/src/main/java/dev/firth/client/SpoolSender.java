@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +36,11 @@ final class SpoolSender {
 
   private final Spool spool;
   private final String table;
-  private final Function<Duration, TableWriter> connect;
+  private final BiFunction<Duration, OffsetWatch, TableWriter> connect;
   private final Semaphore work = new Semaphore(0);
   private final Semaphore hurry = new Semaphore(0);
   private Duration patience;
+  private OffsetWatch offsets = new OffsetWatch(this::reportLoss);
   private long settled;
   private Failures refusals = new Failures();
   private volatile @Nullable TableLayout layout;
@@ -52,11 +53,18 @@ final class SpoolSender {
    * @param connect gives a writer with a new session, which gives up after so long
    */
   SpoolSender(
-      Spool spool, String table, Duration patience, Function<Duration, TableWriter> connect) {
+      Spool spool,
+      String table,
+      Duration patience,
+      BiFunction<Duration, OffsetWatch, TableWriter> connect) {
     this.spool = spool;
     this.table = table;
     this.patience = patience;
     this.connect = connect;
+    FirthException inherited = spool.inheritedFailure();
+    if (inherited != null) {
+      refusals.add(inherited);
+    }
   }
 
   void start() {
@@ -93,6 +101,9 @@ final class SpoolSender {
   synchronized void reportRefusals() {
     Failures since = refusals;
     refusals = new Failures();
+    if (!since.isEmpty()) {
+      spool.forgetUnreported();
+    }
     since.throwIfAny();
   }
 
@@ -124,7 +135,8 @@ final class SpoolSender {
   }
 
   private void attempt() throws IOException {
-    TableWriter writer = connect.apply(patience);
+    offsets = offsets.successor();
+    TableWriter writer = connect.apply(patience, offsets);
     try {
       writer.requireWritable();
       trouble = null;
@@ -164,9 +176,8 @@ final class SpoolSender {
     if (entry.state() != Entry.State.INTACT) {
       return CompletableFuture.completedFuture(entry);
     }
-    StoredWrite write = StoredWrite.decode(entry.data());
     try {
-      return writer.write(write.id(), write.rows());
+      return submit(entry, writer);
     } catch (FirthException e) {
       // A failed look at the table ends the attempt, before a later write can pass.
       if (!mayBeOwnFault(e.code())) {
@@ -174,6 +185,23 @@ final class SpoolSender {
       }
       writer.requireWritable();
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Any exception is the write's own if it comes again just after the table has answered. */
+  private static CompletableFuture<?> submit(Entry entry, TableWriter writer) {
+    for (boolean isRepeat = false; ; isRepeat = true) {
+      try {
+        StoredWrite write = StoredWrite.decode(entry.data());
+        return writer.write(write.id(), write.rows());
+      } catch (FirthException e) {
+        throw e;
+      } catch (RuntimeException | StackOverflowError e) {
+        if (isRepeat) {
+          throw new FirthException(ErrorCode.INVALID, "The client cannot convert a write: " + e, e);
+        }
+        writer.requireWritable();
+      }
     }
   }
 
@@ -185,8 +213,12 @@ final class SpoolSender {
       if (!mayBeOwnFault(refusal.code()) || writer.outbox.hasHalted()) {
         throw refusal;
       }
+      // An earlier run may have sent it while it still fitted. No other write has its ID.
+      boolean isStored = refusal.code().isMisfit() && writer.knows(StoredWrite.idOf(entry.data()));
       writer.requireWritable();
-      setAside(entry, refusal);
+      if (!isStored) {
+        setAside(entry, refusal);
+      }
     }
     if (entry.state() != Entry.State.INTACT) {
       skip(entry);
@@ -196,23 +228,31 @@ final class SpoolSender {
   }
 
   private boolean mayBeOwnFault(ErrorCode code) {
-    // A later write's conflict may only tell of a restore. Sent again, it is a duplicate.
+    // A conflict is final only in an attempt that has just looked the table up.
     return code.isMisfit()
         || code == ErrorCode.ID_REUSED
         || code == ErrorCode.FORBIDDEN
         || (code == ErrorCode.CONFLICT && settled == 0);
   }
 
-  private void setAside(Entry entry, FirthException refusal) throws IOException {
-    spool.keepAsRefused(entry, refusal.code().text() + ": " + refusal.getMessage());
-    String message = "Set aside in " + spool.refusals().folder() + ". " + refusal.getMessage();
-    LOG.log(Level.ERROR, message);
+  private void setAside(Entry entry, FirthException refusal) {
+    FirthException failure;
     synchronized (this) {
-      refusals.add(new FirthException(refusal.code(), message));
+      failure = spool.setAside(entry, refusal);
+      refusals.add(failure);
     }
+    LOG.log(Level.ERROR, failure.getMessage());
   }
 
-  private void skip(Entry entry) throws IOException {
+  private void reportLoss(FirthException failure) {
+    synchronized (this) {
+      spool.saveUnreported(failure);
+      refusals.add(failure);
+    }
+    LOG.log(Level.ERROR, failure.getMessage());
+  }
+
+  private void skip(Entry entry) {
     if (entry.state() == Entry.State.UNFINISHED) {
       LOG.log(Level.WARNING, "Dropped an unfinished write: " + entry.where());
     } else {

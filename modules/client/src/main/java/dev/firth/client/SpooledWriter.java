@@ -69,7 +69,7 @@ public final class SpooledWriter implements AutoCloseable {
   /** A write is cheapest if its ID is at home in the bucket of its rows. Any home is correct. */
   private String nextId(List<Object> rows) {
     TableLayout layout = sender.layout();
-    if (layout != null && !rows.isEmpty()) {
+    if (layout != null && !rows.isEmpty() && rows.get(0) != null) {
       try {
         int bucket = layout.bucketOfRow(layout.encoder().valuesOf(rows.get(0)));
         return ids.next(this, bucket, layout.buckets());
@@ -150,10 +150,10 @@ public final class SpooledWriter implements AutoCloseable {
         sender.stop();
         afterClose.accept(this);
       }
+      sender.reportRefusals();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    sender.reportRefusals();
   }
 
   private void sendWhatIsLeft() {

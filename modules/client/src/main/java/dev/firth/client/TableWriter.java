@@ -104,7 +104,7 @@ public final class TableWriter {
   public List<Boolean> written(Object key, Map<String, Rows> writes) {
     List<Map.Entry<String, Rows>> all = List.copyOf(writes.entrySet());
     all.forEach(write -> requireOwn(write.getValue()));
-    List<Boolean> used = written(key, all.stream().map(Map.Entry::getKey).toList());
+    List<Boolean> used = used(key, all.stream().map(Map.Entry::getKey).toList());
     List<CompletableFuture<Boolean>> same = new ArrayList<>(all.size());
     for (int i = 0; i < all.size(); i++) {
       if (i >= COMPARED_AT_ONCE) {
@@ -123,18 +123,18 @@ public final class TableWriter {
    * Which of these IDs, all of writes that hold this key, have been used by a durable write; in the
    * order given. That write may have had other rows: see {@link #written(Object, Map)}.
    */
-  public List<Boolean> written(Object key, List<String> ids) {
+  List<Boolean> used(Object key, List<String> ids) {
     try {
-      return written(layout(), key, ids);
+      return used(layout(), key, ids);
     } catch (FirthException e) {
       if (e.code() != ErrorCode.CONFLICT) {
         throw e;
       }
-      return written(table.reload(api), key, ids);
+      return used(table.reload(api), key, ids);
     }
   }
 
-  private List<Boolean> written(TableLayout layout, Object key, List<String> ids) {
+  private List<Boolean> used(TableLayout layout, Object key, List<String> ids) {
     int bucket = layout.bucketOf(key);
     List<Boolean> written = new ArrayList<>(ids.size());
     for (int from = 0; from < ids.size(); from += IDS_PER_REQUEST) {
@@ -146,6 +146,8 @@ public final class TableWriter {
           .path("written")
           .forEach(answer -> written.add(answer.asBoolean()));
     }
+    // The answers are those of whichever table had the name, and this throws if that is another.
+    table.reload(api);
     return written;
   }
 
@@ -171,6 +173,19 @@ public final class TableWriter {
     return write.parts().stream().allMatch(part -> part.offset() < committed[part.bucket()]);
   }
 
+  /** Whether a durable write has this ID. False if the token may not use the ID. */
+  boolean knows(String id) {
+    try {
+      JsonNode answer = api.call("POST", table.path() + "/written", Map.of("ids", List.of(id)));
+      return answer.path("written").path(0).asBoolean();
+    } catch (FirthException e) {
+      if (e.code() != ErrorCode.FORBIDDEN && e.code() != ErrorCode.INVALID) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
   /** Sends a write of no rows, which fails only if the link, the token or the table does. */
   void requireWritable() {
     api.postLines(table.writesPath(ids.unused()), new byte[0]);
@@ -178,7 +193,7 @@ public final class TableWriter {
 
   private CompletableFuture<WriteResult> writeValues(@Nullable String id, Iterable<?> given) {
     List<Object> copies = new ArrayList<>();
-    given.forEach(row -> copies.add(Snapshot.of(row)));
+    given.forEach(row -> copies.add(Snapshot.ofRow(row)));
     // A node judges what does not fit a table that may take it, so that needs no look at the table.
     TableLayout known = table.layout(api);
     RowsBuilder builder = new RowsBuilder(known.takesMisfits() ? known : layout());

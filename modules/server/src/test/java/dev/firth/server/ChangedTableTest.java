@@ -8,6 +8,7 @@ import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.RowsBuilder;
 import dev.firth.client.TableWriter;
+import dev.firth.client.UsedIds;
 import dev.firth.client.WriteResult;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
@@ -81,7 +82,7 @@ final class ChangedTableTest {
         .hasMessageContaining("Column 'value' of schema")
         .hasMessageContaining("has been dropped");
     assertThat(writer.write("w:3", without).join().duplicateRows()).isZero();
-    assertThat(writer.written("a", List.of("w:1", "w:2", "w:3")))
+    assertThat(UsedIds.of(writer, "a", List.of("w:1", "w:2", "w:3")))
         .containsExactly(true, false, true);
   }
 
@@ -102,7 +103,7 @@ final class ChangedTableTest {
     assertThat(cluster.write(0, table, "http:1", json).status()).isEqualTo(200);
     assertThat(cluster.write(0, table, "http:2", json).code()).isEqualTo("invalid");
     for (String robot : ROBOTS) {
-      assertThat(writer.written(robot, List.of("java:1", "http:1", "java:2", "http:2")))
+      assertThat(UsedIds.of(writer, robot, List.of("java:1", "http:1", "java:2", "http:2")))
           .containsExactly(true, true, false, false);
     }
   }
@@ -126,7 +127,7 @@ final class ChangedTableTest {
     assertThatThrownBy(writer.write(same + ":1", other)::join).hasMessageContaining("other rows");
     assertThat(cluster.write(0, table, same + ":2", json).code()).isEqualTo("id_reused");
 
-    assertThat(writer.written(added, List.of(same + ":1", same + ":2")))
+    assertThat(UsedIds.of(writer, added, List.of(same + ":1", same + ":2")))
         .containsExactly(false, false);
   }
 

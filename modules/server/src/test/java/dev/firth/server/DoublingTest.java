@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.FirthClient;
 import dev.firth.client.TableLayout;
 import dev.firth.client.TableWriter;
+import dev.firth.client.UsedIds;
 import dev.firth.client.WriteResult;
 import dev.firth.wire.Answer;
 import java.math.BigDecimal;
@@ -106,7 +107,7 @@ class DoublingTest {
       String question = "{\"bucket\": 0, \"ids\": [\"w:1\"]}";
       assertThat(cluster.sendAsNode("POST", "/api/tables/twice.asked/written", question).text())
           .contains("now has 2 buckets");
-      assertThat(stale.written(upper, List.of("w:1", "w:2"))).containsExactly(true, false);
+      assertThat(UsedIds.of(stale, upper, List.of("w:1", "w:2"))).containsExactly(true, false);
     }
   }
 

@@ -14,6 +14,7 @@ import dev.firth.client.PartReport;
 import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
 import dev.firth.client.Trust;
+import dev.firth.client.UsedIds;
 import dev.firth.client.WriteResult;
 import dev.firth.server.auth.Tokens;
 import dev.firth.wire.Answer;
@@ -169,7 +170,8 @@ class JavaClientTest {
     assertThat(buckets.path("buckets").findValues("committed").stream().map(JsonNode::asInt))
         .containsExactlyElementsOf(written.parts().stream().map(Answer.Ack::rows).toList());
     assertThat(written.parts().stream().mapToInt(Answer.Ack::rows).sum()).isEqualTo(200);
-    assertThat(table.written(5, List.of("gateway:1", "gateway:2"))).containsExactly(true, false);
+    assertThat(UsedIds.of(table, 5, List.of("gateway:1", "gateway:2")))
+        .containsExactly(true, false);
   }
 
   @Test
@@ -183,7 +185,7 @@ class JavaClientTest {
     }
 
     assertThat(table.written(5, spool)).containsExactly(true, false, false);
-    assertThat(table.written(5, List.of("5:1", "5:2"))).containsExactly(true, false);
+    assertThat(UsedIds.of(table, 5, List.of("5:1", "5:2"))).containsExactly(true, false);
   }
 
   @Test

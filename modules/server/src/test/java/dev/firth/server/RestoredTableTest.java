@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
+import dev.firth.client.UsedIds;
 import dev.firth.client.WriteResult;
 import dev.firth.wire.Answer;
 import dev.firth.wire.FirthException;
@@ -31,6 +32,12 @@ final class RestoredTableTest {
   private static final List<Map<String, Object>> OF_MANY_ROBOTS =
       IntStream.range(0, 40).mapToObj(n -> Map.<String, Object>of("robot", "r" + n)).toList();
 
+  /** So large a write is sent only once its bucket has granted room. */
+  private static final List<Object> LARGE =
+      Stream.<Object>concat(
+              Stream.of(Map.of("robot", "r".repeat(4 << 20))), OF_MANY_ROBOTS.stream())
+          .toList();
+
   private static TestCluster cluster;
   private static FirthClient client;
   private static Rows withSpeed;
@@ -42,9 +49,9 @@ final class RestoredTableTest {
   static void restore() throws Exception {
     cluster = new TestCluster(1, null);
     List<String> widened = List.of("values", "encoded", "ahead");
-    List<String> doubled = List.of("doubled", "home0", "home1", "large");
+    List<String> doubled = List.of("doubled", "home0", "home1", "large", "used0", "used1");
     List<String> all = Stream.concat(widened.stream(), doubled.stream()).toList();
-    all.forEach(name -> cluster.createTable("t." + name, 1));
+    all.forEach(name -> cluster.createTable("t." + name, firstBuckets(name)));
     Map<String, byte[]> backup = cluster.backup();
     for (String name : widened) {
       cluster.addColumn("t", name, "speed");
@@ -55,7 +62,8 @@ final class RestoredTableTest {
           "/iceberg/v1/namespaces/t/tables/" + name,
           """
         {"requirements": [],
-         "updates": [{"action": "set-properties", "updates": {"firth.buckets": "2"}}]}""");
+         "updates": [{"action": "set-properties", "updates": {"firth.buckets": "%d"}}]}"""
+              .formatted(2 * firstBuckets(name)));
     }
     client = cluster.client(0, null);
     all.forEach(name -> client.table("t." + name));
@@ -69,9 +77,20 @@ final class RestoredTableTest {
             .findFirst()
             .orElseThrow();
 
+    for (String name : List.of("t.used0", "t.used1")) {
+      // With this home, a new bucket coordinates.
+      int home = Math.floorMod(3L - client.table(name).layout().table().hashCode(), 4);
+      client.table(name).write("w@" + home + ":1", OF_MANY_ROBOTS).join();
+    }
+
     cluster.restore(backup);
     cluster.addColumn("t", "values", "battery");
     cluster.addColumn("t", "encoded", "battery");
+  }
+
+  /** Only with several buckets is a write of many keys coordinated. */
+  private static int firstBuckets(String name) {
+    return name.startsWith("used") ? 2 : 1;
   }
 
   @AfterAll
@@ -92,7 +111,7 @@ final class RestoredTableTest {
         .hasRootCauseInstanceOf(FirthException.class)
         .hasMessageContaining("speed");
 
-    assertThat(writer.written("r", List.of("w:1"))).containsExactly(false);
+    assertThat(UsedIds.of(writer, "r", List.of("w:1"))).containsExactly(false);
     writer.write(List.of(Map.of("robot", "r", "battery", "full"))).join();
   }
 
@@ -119,6 +138,21 @@ final class RestoredTableTest {
     assertAllNew(writer.write("w@" + home + ":1", OF_MANY_ROBOTS).join(), OF_MANY_ROBOTS.size());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCoordinatorThatIsGoneIsReplaced(boolean afterALookup) {
+    TableWriter writer = client.table(afterALookup ? "t.used1" : "t.used0");
+    if (afterALookup) {
+      writer.reloadLayout();
+    }
+
+    assertThatThrownBy(writer.write("w@1:1", LARGE)::join)
+        .hasMessageContaining("It was written, but at offset 0");
+    assertThat(writer.write("w@1:2", OF_MANY_ROBOTS).join().parts())
+        .extracting(Answer.Ack::bucket)
+        .containsExactlyInAnyOrder(0, 1);
+  }
+
   @Test
   void encodedRowsOfABucketThatIsGoneAreWrittenInOrder() {
     TableWriter writer = client.table("t.doubled");
@@ -131,13 +165,9 @@ final class RestoredTableTest {
     assertThat(writer.layout().buckets()).isEqualTo(1);
   }
 
-  /** So large a write is sent only once its bucket has granted room. */
   @Test
   void soIsAWriteThatFirstAsksForRoom() {
-    List<Map<String, String>> large = List.of(Map.of("robot", "r".repeat(4 << 20)));
-    List<Object> rows = Stream.<Object>concat(large.stream(), OF_MANY_ROBOTS.stream()).toList();
-
-    assertAllNew(client.table("t.large").write("w@1:1", rows).join(), rows.size());
+    assertAllNew(client.table("t.large").write("w@1:1", LARGE).join(), LARGE.size());
   }
 
   private static void assertAllNew(WriteResult result, int rows) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.firth.client.ClientSettings;
 import dev.firth.client.FirthClient;
 import dev.firth.client.SpooledWriter;
+import dev.firth.client.UsedIds;
+import dev.firth.client.schema.StoredWrite;
 import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -33,6 +35,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The Java client's spool against a whole node. tests/test_spool_faults.py kills it. */
 @Timeout(120)
@@ -113,7 +117,7 @@ final class SpooledWriterTest {
       assertThatThrownBy(() -> writer.flush(PATIENCE))
           .hasMessageContainingAll("Set aside", "speed");
     }
-    assertThat(online.table("t.refused").written("r", ids)).containsExactly(false, true);
+    assertThat(UsedIds.of(online.table("t.refused"), "r", ids)).containsExactly(false, true);
 
     try (SpooledWriter writer = online.spooledWriter("t.refused", folder)) {
       assertThat(writer.refused())
@@ -125,34 +129,43 @@ final class SpooledWriterTest {
       writer.flush(PATIENCE);
       assertThat(writer.refused()).isEmpty();
     }
-    assertThat(online.table("t.refused").written("r", ids)).containsExactly(true, true);
+    assertThat(UsedIds.of(online.table("t.refused"), "r", ids)).containsExactly(true, true);
   }
 
-  @Test
-  void aFullSpoolRefusesMoreAndALaterRunSendsWhatItHolds() {
+  /** These names give IDs of each length that those of the default name can have. */
+  @ParameterizedTest
+  @CsvSource({"java-1, 63, 3935", "java-22, 61, 3884", "java-333, 61, 3945", "java-4444, 60, 3915"})
+  void aFullSpoolRefusesMoreAndALaterRunSendsWhatItHolds(String name, int writes, long diskBytes) {
+    String table = "t.full" + name.length();
     List<String> ids = new ArrayList<>();
-    try (SpooledWriter writer = offline.spooledWriter("t.full", folder, 4000)) {
+    ClientSettings unreachable = ClientSettings.of("http://127.0.0.1:" + deaf.getLocalPort());
+    try (FirthClient client = FirthClient.connect(unreachable.withWriter(name))) {
+      SpooledWriter writer = client.spooledWriter(table, folder, 4000);
       assertThatThrownBy(() -> IntStream.range(0, 200).forEach(_ -> ids.add(writer.write(ROW))))
           .hasMessageContaining("is full");
-      File[] files = folder.resolve("t.full").toFile().listFiles();
-      // Room stays unused for the write that did not fit, and for the spool's bookkeeping.
-      long writeBytes = writer.pendingBytes() / ids.size();
-      assertThat(Stream.of(files).mapToLong(File::length).sum())
-          .isBetween(3900L - writeBytes, 4000L);
-      assertThat(writer.pendingBytes()).isBetween(3400L, 4000L);
+      assertThat(ids).hasSize(writes);
+      // A write has a header of 16 bytes, and needs room for two more slots of 32 in the index.
+      long[] sizes =
+          ids.stream().mapToLong(id -> 16L + new StoredWrite(id, ROW).encode().length).toArray();
+      assertThat(writer.pendingBytes()).isEqualTo(Arrays.stream(sizes).sum());
+      assertThat(
+              Stream.of(folder.resolve(table).toFile().listFiles()).mapToLong(File::length).sum())
+          .isEqualTo(diskBytes)
+          .isGreaterThan(4000 - 2 * 32 - sizes[writes - 1])
+          .isLessThanOrEqualTo(4000 - 32);
       assertThatThrownBy(() -> writer.flush(Duration.ZERO))
           .hasMessageContaining("still in the spool");
-      assertThatThrownBy(() -> online.spooledWriter("t.full", folder))
+      assertThatThrownBy(() -> online.spooledWriter(table, folder))
           .hasMessageContaining("Another writer");
     }
 
-    try (SpooledWriter writer = online.spooledWriter("t.full", folder, 4000)) {
-      cluster.createTable("t.full", 4);
+    try (SpooledWriter writer = online.spooledWriter(table, folder, 4000)) {
+      cluster.createTable(table, 4);
       writer.flush(PATIENCE);
       ids.add(writer.write(ROW));
       writer.flush(PATIENCE);
     }
-    assertThat(online.table("t.full").write(ROW).join().parts().getFirst().offset())
+    assertThat(online.table(table).write(ROW).join().parts().getFirst().offset())
         .isEqualTo(ids.size());
   }
 
@@ -222,7 +235,7 @@ final class SpooledWriterTest {
         }
         writer.flush(PATIENCE);
       }
-      assertThat(online.table("t.ends").written("r", ids))
+      assertThat(UsedIds.of(online.table("t.ends"), "r", ids))
           .containsExactly(!harm.equals("emptied"), harm.equals("torn"));
     }
   }
@@ -245,13 +258,13 @@ final class SpooledWriterTest {
       assertThatThrownBy(() -> writer.flush(PATIENCE))
           .hasMessageContainingAll("deleted", segment.getFileName().toString(), "put it back");
     }
-    assertThat(online.table("t.deleted").written("r", ids)).containsExactly(false, true);
+    assertThat(UsedIds.of(online.table("t.deleted"), "r", ids)).containsExactly(false, true);
 
     Files.move(copy, segment);
     try (SpooledWriter writer = online.spooledWriter("t.deleted", folder)) {
       writer.flush(PATIENCE);
     }
-    assertThat(online.table("t.deleted").written("r", ids)).containsExactly(true, true);
+    assertThat(UsedIds.of(online.table("t.deleted"), "r", ids)).containsExactly(true, true);
   }
 
   private static byte[] harmed(byte[] whole, String harm) {
@@ -282,6 +295,6 @@ final class SpooledWriterTest {
     try (SpooledWriter writer = online.spooledWriter("t.damaged", folder)) {
       assertThatThrownBy(() -> writer.flush(PATIENCE)).hasMessageContaining("The disk has damaged");
     }
-    assertThat(online.table("t.damaged").written("r", ids)).containsExactly(true, false, true);
+    assertThat(UsedIds.of(online.table("t.damaged"), "r", ids)).containsExactly(true, false, true);
   }
 }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
+import dev.firth.client.UsedIds;
 import dev.firth.wire.RowWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -202,7 +203,7 @@ class TrueRetriesTest {
     assertThat(List.of(wider, other)).allMatch(CompletableFuture::isCompletedExceptionally);
     for (int robot = 1; robot < 8; robot++) {
       if (table.layout().bucketOf("r" + robot) != table.layout().bucketOf("r0")) {
-        assertThat(table.written("r" + robot, List.of("r0:2"))).containsExactly(false);
+        assertThat(UsedIds.of(table, "r" + robot, List.of("r0:2"))).containsExactly(false);
       }
     }
     assertThatThrownBy(later::close).hasMessageContaining("2 writes failed");

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
+import dev.firth.client.UsedIds;
 import dev.firth.server.auth.Tokens;
 import dev.firth.wire.Home;
 import java.time.Instant;
@@ -70,7 +71,7 @@ class WholeWriteTest {
       for (String key : keys) {
         int bucket = writer.layout().bucketOf(key);
         int home = Home.of("w:1", Home.KeyText.STRING, 16);
-        assertThat(writer.written(key, List.of("w:1")))
+        assertThat(UsedIds.of(writer, key, List.of("w:1")))
             .containsExactly(bucket == used || bucket == home);
       }
     }
@@ -95,7 +96,7 @@ class WholeWriteTest {
         assertThat(catchThrowable(() -> writer.write(id, rows).join()))
             .hasMessageContaining("used for other rows");
         writer.write("after:" + n, List.of(Map.of("robot", added))).join();
-        assertThat(writer.written(added, List.of(id))).containsExactly(false);
+        assertThat(UsedIds.of(writer, added, List.of(id))).containsExactly(false);
       }
     } finally {
       var _ = catchThrowable(client::close);
@@ -140,7 +141,7 @@ class WholeWriteTest {
       }
 
       assertThat(taken).isEqualTo(retry);
-      assertThat(writer.written(keys.getLast(), List.of("w@0:1"))).containsExactly(false);
+      assertThat(UsedIds.of(writer, keys.getLast(), List.of("w@0:1"))).containsExactly(false);
     } finally {
       var _ = catchThrowable(client::close);
     }
@@ -218,11 +219,11 @@ class WholeWriteTest {
       Throwable refusal = catchThrowable(() -> writer.write(id, rows.apply(writer)).join());
 
       assertThat(refusal).isNotNull();
-      assertThat(writer.written(GOOD, List.of(id)))
+      assertThat(UsedIds.of(writer, GOOD, List.of(id)))
           .as("whether a part was written, after %s", refusal)
           .containsExactly(false);
       writer.write(GOOD + ":2", List.of(Map.of("robot", GOOD))).join();
-      assertThat(writer.written(GOOD, List.of(id))).containsExactly(false);
+      assertThat(UsedIds.of(writer, GOOD, List.of(id))).containsExactly(false);
     } finally {
       // Closing reports the refusal once more.
       var _ = catchThrowable(client::close);

@@ -1,5 +1,7 @@
 package dev.firth.client.schema;
 
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -15,6 +17,14 @@ import org.jspecify.annotations.Nullable;
 /** Copies rows, so that they can be encoded again whatever their caller has done to them since. */
 public final class Snapshot {
   private Snapshot() {}
+
+  /** As {@link #of}, for a row as the caller has given it. */
+  public static Object ofRow(@Nullable Object row) {
+    if (row == null) {
+      throw new FirthException(ErrorCode.INVALID, "A row must be a map or a record, not null");
+    }
+    return of(row);
+  }
 
   /**
    * A value that an {@link Encoder} takes for this one, and that shares nothing mutable with it.

@@ -53,8 +53,12 @@ public record StoredWrite(String id, List<?> rows) {
   }
 
   public static StoredWrite decode(byte[] bytes) {
-    Reader reader = new Reader(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN));
+    Reader reader = new Reader(bytes);
     return new StoredWrite(reader.text(), reader.values());
+  }
+
+  public static String idOf(byte[] bytes) {
+    return new Reader(bytes).text();
   }
 
   private static final class Writer {
@@ -141,8 +145,8 @@ public record StoredWrite(String id, List<?> rows) {
     private final ByteBuffer in;
     private final List<String> names = new ArrayList<>();
 
-    Reader(ByteBuffer in) {
-      this.in = in;
+    Reader(byte[] bytes) {
+      in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     String text() {

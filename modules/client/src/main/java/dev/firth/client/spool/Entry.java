@@ -1,6 +1,5 @@
 package dev.firth.client.spool;
 
-import java.nio.file.Path;
 import java.util.Locale;
 
 /** A stretch of a spool's file: one record, or bytes that are none. */
@@ -15,11 +14,11 @@ public final class Entry {
 
   final long start;
   final long end;
-  private final Path segment;
+  final Segment segment;
   private final byte[] data;
   private final State state;
 
-  Entry(Path segment, long start, long end, byte[] data, State state) {
+  Entry(Segment segment, long start, long end, byte[] data, State state) {
     this.segment = segment;
     this.start = start;
     this.end = end;
@@ -29,7 +28,7 @@ public final class Entry {
 
   /** Unique in the spool, and sorted as the records were written. */
   public String name() {
-    return String.format(Locale.ROOT, "%s-%010d", Folders.stem(segment), start);
+    return String.format(Locale.ROOT, "%s-%010d", Folders.stem(segment.path), start);
   }
 
   /** What was appended or, if it is not intact, all of its bytes. */
@@ -43,7 +42,7 @@ public final class Entry {
   }
 
   public String where() {
-    return (end - start) + " bytes at " + start + " of " + segment;
+    return (end - start) + " bytes at " + start + " of " + segment.path;
   }
 
   public State state() {

@@ -1,9 +1,13 @@
 package dev.firth.client.spool;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -26,6 +30,23 @@ final class Folders {
     try (FileChannel channel = FileChannel.open(folder)) {
       channel.force(true);
     }
+  }
+
+  /** Makes or replaces the file in one step, and returns once it is on the disk. */
+  static void save(Path file, byte[] data) throws IOException {
+    Path folder = requireNonNull(file.getParent());
+    create(folder);
+    Path unfinished = folder.resolve("unfinished");
+    try {
+      try (FileOutputStream out = new FileOutputStream(unfinished.toFile())) {
+        out.write(data);
+        out.getFD().sync();
+      }
+      Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(unfinished);
+    }
+    sync(folder);
   }
 
   static List<Path> numberedFiles(Path folder) throws IOException {

@@ -53,10 +53,10 @@ final class Index {
     write(used.nextClearBit(0), new byte[SLOT_BYTES], false);
   }
 
-  void save(Segment.Name name, long confirmed, boolean sync) throws IOException {
+  void save(Segment.Name name, long confirmed) throws IOException {
     int slot = slots.computeIfAbsent(name, unused -> used.nextClearBit(0));
     used.set(slot);
-    write(slot, encode(name, confirmed), sync);
+    write(slot, encode(name, confirmed), true);
   }
 
   /** Returns once the disk no longer lists it. */

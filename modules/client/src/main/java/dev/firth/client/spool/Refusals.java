@@ -2,23 +2,22 @@ package dev.firth.client.spool;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.FileOutputStream;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The folder of the writes that the table will not take, and of bytes that were damaged. */
 public record Refusals(Path folder) {
   /** Returns the bytes taken, once they are on the disk. A repeat replaces the same files. */
-  long add(Entry entry, String reason) throws IOException {
-    byte[] text = reason.getBytes(UTF_8);
-    Folders.create(folder);
-    save(entry.name() + ".txt", text);
-    save(
-        entry.name() + (entry.state() == Entry.State.INTACT ? ".write" : ".damaged"), entry.data());
-    Folders.sync(folder);
+  long add(Entry entry, FirthException reason) throws IOException {
+    byte[] text = spell(reason);
+    String suffix = entry.state() == Entry.State.INTACT ? ".write" : ".damaged";
+    Folders.save(folder.resolve(entry.name() + ".txt"), text);
+    Folders.save(folder.resolve(entry.name() + suffix), entry.data());
     return (long) text.length + entry.data().length;
   }
 
@@ -41,16 +40,36 @@ public record Refusals(Path folder) {
     return Folders.numberedFiles(folder).stream().mapToLong(file -> file.toFile().length()).sum();
   }
 
+  /** Keeps the first failure that no call has thrown yet, in case the program ends. */
+  void saveUnreported(FirthException failure) throws IOException {
+    if (!Files.exists(unreportedFile())) {
+      Folders.save(unreportedFile(), spell(failure));
+    }
+  }
+
+  @Nullable FirthException unreported() throws IOException {
+    if (!Files.exists(unreportedFile())) {
+      return null;
+    }
+    String[] parts = new String(Files.readAllBytes(unreportedFile()), UTF_8).split(": ", 2);
+    return new FirthException(
+        ErrorCode.parse(parts[0]),
+        "In an earlier run, perhaps among others: " + parts[parts.length - 1]);
+  }
+
+  void forgetUnreported() throws IOException {
+    Files.deleteIfExists(unreportedFile());
+  }
+
   private Path reasonFile(Path write) {
     return folder.resolve(Folders.stem(write) + ".txt");
   }
 
-  private void save(String name, byte[] data) throws IOException {
-    Path unfinished = folder.resolve("unfinished");
-    try (FileOutputStream out = new FileOutputStream(unfinished.toFile())) {
-      out.write(data);
-      out.getFD().sync();
-    }
-    Files.move(unfinished, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+  private Path unreportedFile() {
+    return folder.resolve("unreported");
+  }
+
+  private static byte[] spell(FirthException failure) {
+    return (failure.code().text() + ": " + failure.getMessage()).getBytes(UTF_8);
   }
 }

@@ -24,13 +24,12 @@ import org.jspecify.annotations.Nullable;
  * marker is random and is in the file's name. So neither a row's bytes, nor the blocks of a deleted
  * file that a power cut exposes, can pass for a record.
  *
- * <p>The index has its confirmed length, which tells damage from a torn write. Only the first
- * length is synced, so after a power cut the index may say too little, but never too much.
+ * <p>The index has its confirmed length, which tells damage from a torn write.
  */
 final class Segment {
   static final String SUFFIX = ".jvm";
   static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
-  static final int CURSOR_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int CURSOR_BYTES = Long.BYTES + Integer.BYTES;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   record Name(long number, long marker) {
@@ -46,6 +45,9 @@ final class Segment {
 
   final Path path;
   long size;
+
+  /** The end of its last entry that could not be set aside, and so has no other copy. */
+  long heldUntil;
 
   private long confirmed;
   private final Name name;
@@ -106,10 +108,9 @@ final class Segment {
 
   /** Lists so many bytes, which are on the disk, in the index. */
   void confirm(long length) {
-    boolean isFirst = confirmed == 0;
     confirmed = length;
     try {
-      index.save(name, length, isFirst);
+      index.save(name, length);
     } catch (IOException ignored) {
       // The record is safe and will be sent, so a full disk here must not fail its write.
     }
@@ -129,6 +130,18 @@ final class Segment {
       Folders.sync(path);
       confirm(length);
     }
+  }
+
+  void cutAfterHeld() throws IOException {
+    // In this order, no crash leaves the file shorter than the index says.
+    index.save(name, heldUntil);
+    if (path.toFile().length() > heldUntil) {
+      try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+        file.setLength(heldUntil);
+      }
+    }
+    size = heldUntil;
+    confirmed = heldUntil;
   }
 
   void delete() throws IOException {
@@ -159,7 +172,7 @@ final class Segment {
         if (length > 0 && length <= most) {
           byte[] data = read(file, start + HEADER_BYTES, length);
           if (checksum(data) == header.getInt()) {
-            return new Entry(path, start, start + HEADER_BYTES + length, data, Entry.State.INTACT);
+            return new Entry(this, start, start + HEADER_BYTES + length, data, Entry.State.INTACT);
           }
         }
       }
@@ -178,11 +191,11 @@ final class Segment {
     ByteBuffer bytes = ByteBuffer.wrap(rest);
     for (int i = 1; i + Long.BYTES <= rest.length; i++) {
       if (bytes.getLong(i) == name.marker()) {
-        return new Entry(path, start, start + i, Arrays.copyOf(rest, i), Entry.State.DAMAGED);
+        return new Entry(this, start, start + i, Arrays.copyOf(rest, i), Entry.State.DAMAGED);
       }
     }
     Entry.State state = start < confirmed ? Entry.State.DAMAGED : Entry.State.UNFINISHED;
-    return new Entry(path, start, size, rest, state);
+    return new Entry(this, start, size, rest, state);
   }
 
   /** A place in this file. Its checksum covers the file's name, so it holds for no other. */
@@ -195,6 +208,12 @@ final class Segment {
   long offsetIn(byte[] cursor) {
     long offset = ByteBuffer.wrap(Arrays.copyOf(cursor, Long.BYTES)).getLong();
     return Arrays.equals(cursor, cursorAt(offset)) ? offset : 0;
+  }
+
+  /** Of the whole file, as it is now. */
+  byte[] checksum() throws IOException {
+    byte[] all = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+    return ByteBuffer.allocate(Integer.BYTES).putInt(checksum(all)).array();
   }
 
   static int checksum(byte[] data) {

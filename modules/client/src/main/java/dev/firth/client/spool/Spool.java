@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * A bounded queue of records in a folder. Any thread appends, and one reads and removes.
  *
  * <p>Removing is not synced. After a power cut some records come back, and are sent as duplicates.
+ *
+ * <p>If the disk has no room to set an entry aside, its segment is held: it leaves the queue in its
+ * turn, but stays on the disk, and the next run reads it again.
  */
 public final class Spool implements Closeable {
   private static final long SEGMENT_BYTES = 4 << 20;
@@ -35,12 +38,17 @@ public final class Spool implements Closeable {
   private final Refusals refusals;
   private final long maxBytes;
   private final long segmentBytes;
-  private final RandomAccessFile cursor;
+  private final Cursor cursor;
+
+  /** It also bears the spool's lock. */
+  private final RandomAccessFile cursorFile;
 
   /** An append holds this while the disk works, and the spool's own lock only briefly. */
   private final Object appending = new Object();
 
   private final List<Segment> segments = new ArrayList<>();
+  private final List<Segment> held = new ArrayList<>();
+  private @Nullable FirthException inherited;
   private long lastNumber;
 
   /** Java must release a lock to take it again, so this is a second one, on the next byte. */
@@ -62,15 +70,16 @@ public final class Spool implements Closeable {
     index = new Index(folder.resolve("index"));
     refusals = new Refusals(folder.resolve("refused"));
     segmentBytes = Math.min(SEGMENT_BYTES, maxBytes / LEAST_SEGMENTS);
-    cursor = new RandomAccessFile(folder.resolve("cursor").toFile(), "rw");
+    cursorFile = new RandomAccessFile(folder.resolve("cursor").toFile(), "rw");
+    cursor = new Cursor(cursorFile, folder.resolve("damaged"));
     try {
-      if (cursor.getChannel().tryLock(0, 1, false) == null) {
+      if (cursorFile.getChannel().tryLock(0, 1, false) == null) {
         throw taken(folder);
       }
       renewLock();
       recover();
     } catch (IOException | RuntimeException e) {
-      cursor.close();
+      cursorFile.close();
       throw e;
     }
   }
@@ -109,19 +118,17 @@ public final class Spool implements Closeable {
       segments.add(segment);
       lastNumber = Math.max(lastNumber, name.number());
     }
-    start = segments.isEmpty() ? 0 : savedPlaceIn(segments.get(0));
+    start = segments.isEmpty() ? 0 : cursor.load(segments.get(0));
     appendedBytes = segments.stream().mapToLong(segment -> segment.size).sum() - start;
     refusedBytes = refusals.size();
+    inherited = refusals.unreported();
     rewind();
     deleteFinished();
   }
 
-  private long savedPlaceIn(Segment first) throws IOException {
-    byte[] saved = first.cursorAt(0);
-    if (cursor.length() >= saved.length) {
-      cursor.readFully(saved);
-    }
-    return Math.min(first.offsetIn(saved), first.size);
+  /** The first failure that an earlier run did not report. */
+  public @Nullable FirthException inheritedFailure() {
+    return inherited;
   }
 
   public Refusals refusals() {
@@ -143,6 +150,7 @@ public final class Spool implements Closeable {
   /** Moves the refused writes to the end of the queue. */
   public void appendRefused() throws IOException {
     synchronized (appending) {
+      queueHeld();
       for (Path write : refusals.writes()) {
         appendWithoutBound(Files.readAllBytes(write));
         refusals.remove(write);
@@ -150,10 +158,36 @@ public final class Spool implements Closeable {
     }
   }
 
+  private synchronized void queueHeld() throws IOException {
+    requireOpen();
+    sealLast();
+    for (Segment segment : held) {
+      segment.heldUntil = 0;
+      segments.add(segment);
+      appendedBytes += segment.size;
+    }
+    held.clear();
+  }
+
+  private synchronized void sealLast() throws IOException {
+    if (!segments.isEmpty()) {
+      segments.get(segments.size() - 1).seal();
+    }
+    deleteFinished();
+  }
+
   private void appendWithoutBound(byte[] data) throws IOException {
     Segment segment = openSegment();
     requireOwn(segment);
-    segment.append(data);
+    try {
+      segment.append(data);
+    } catch (IOException e) {
+      // On a full disk the file would never reach its size, and so never be deleted.
+      if (segment.size > 0) {
+        sealLast();
+      }
+      throw e;
+    }
     requireOwn(segment);
     synchronized (this) {
       long bytes = (long) Segment.HEADER_BYTES + data.length;
@@ -180,7 +214,7 @@ public final class Spool implements Closeable {
     if (renewed != null) {
       renewed.release();
     }
-    renewed = cursor.getChannel().tryLock(1, 1, false);
+    renewed = cursorFile.getChannel().tryLock(1, 1, false);
     if (renewed == null) {
       throw taken(folder);
     }
@@ -211,17 +245,53 @@ public final class Spool implements Closeable {
     requireOpen();
     // An earlier deletion may have failed.
     deleteFinished();
-    cursor.seek(0);
-    cursor.write(segments.get(0).cursorAt(oldest.end));
+    if (oldest.segment.heldUntil == 0) {
+      cursor.movePast(oldest);
+    }
     start = oldest.end;
     removedBytes += oldest.end - oldest.start;
     notifyAll();
     deleteFinished();
   }
 
-  public synchronized void keepAsRefused(Entry entry, String reason) throws IOException {
+  /** Keeps an entry that is about to be removed though the table lacks it. Gives what to report. */
+  public synchronized FirthException setAside(Entry entry, FirthException reason) {
     requireOpen();
-    refusedBytes += refusals.add(entry, reason);
+    try {
+      FirthException failure =
+          new FirthException(
+              reason.code(), "Set aside in " + refusals.folder() + ". " + reason.getMessage());
+      refusedBytes += refusals.add(entry, reason);
+      refusals.saveUnreported(failure);
+      return failure;
+    } catch (IOException e) {
+      entry.segment.heldUntil = entry.end;
+      return new FirthException(
+          reason.code(),
+          "Left in %s for the next run to try again, as it cannot be set aside: %s. %s"
+              .formatted(entry.segment.path, e.getMessage(), reason.getMessage()));
+    }
+  }
+
+  /** Leaves a failure to the next run, unless {@link #forgetUnreported} follows. */
+  public synchronized void saveUnreported(FirthException failure) {
+    try {
+      if (!closed) {
+        refusals.saveUnreported(failure);
+      }
+    } catch (IOException ignored) {
+      // This run can still report it.
+    }
+  }
+
+  public synchronized void forgetUnreported() {
+    try {
+      if (!closed) {
+        refusals.forgetUnreported();
+      }
+    } catch (IOException ignored) {
+      // The next run reports it once more.
+    }
   }
 
   /** Whether all the records that are here now were removed in time. */
@@ -243,11 +313,8 @@ public final class Spool implements Closeable {
         }
         closed = true;
         notifyAll();
-        try (cursor) {
-          for (Segment segment : segments) {
-            segment.seal();
-          }
-          deleteFinished();
+        try (cursorFile) {
+          sealLast();
         } finally {
           OPEN.remove(folder);
         }
@@ -269,7 +336,8 @@ public final class Spool implements Closeable {
     }
     // One more slot is for a new segment, and one stands for the cursor.
     long slots = Index.SLOT_BYTES * (segments.size() + 2L);
-    long free = maxBytes - start - pendingBytes() - slots - bytes;
+    long heldBytes = held.stream().mapToLong(segment -> Index.SLOT_BYTES + segment.size).sum();
+    long free = maxBytes - start - pendingBytes() - slots - heldBytes - bytes;
     if (refusedBytes > free && free >= 0) {
       // Someone may have deleted refused writes.
       refusedBytes = refusals.size();
@@ -278,7 +346,7 @@ public final class Spool implements Closeable {
       throw new FirthException(
           ErrorCode.OVERLOADED,
           "The spool %s is full: %d bytes are unsent, and %d were refused. The write was not taken"
-              .formatted(folder, pendingBytes(), refusedBytes));
+              .formatted(folder, pendingBytes(), refusedBytes + heldBytes));
     }
   }
 
@@ -293,10 +361,14 @@ public final class Spool implements Closeable {
   private void deleteFinished() throws IOException {
     while (!segments.isEmpty() && segments.get(0).isSealed() && start >= segments.get(0).size) {
       // If a copy of the file is ever put back, it must be read from its start.
-      cursor.seek(0);
-      cursor.write(new byte[Segment.CURSOR_BYTES]);
-      cursor.getFD().sync();
-      segments.get(0).delete();
+      cursor.clear();
+      Segment first = segments.get(0);
+      if (first.heldUntil > 0) {
+        first.cutAfterHeld();
+        held.add(first);
+      } else {
+        first.delete();
+      }
       segments.remove(0);
       start = 0;
       if (readIndex > 0) {

@@ -11,6 +11,9 @@ public interface Source {
   /** Whether {@link #encodeAgain} would now give another revision of the rows, or another route. */
   boolean isBehind();
 
+  /** Whether the table, as last seen, has this bucket. A restore may undo a doubling. */
+  boolean hasBucket(int bucket);
+
   /** The values in the latest revision that is known, or null if they do not fit it. */
   @Nullable Payload encodeAgain();
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,6 +106,15 @@ final class TableLanes {
       lanes.put(route, lane);
     }
     return lane;
+  }
+
+  /** Whether the coordinator's bucket was gone. The next spread lane then chooses another. */
+  boolean forgetCoordinatorUnless(IntPredicate exists) {
+    if (coordinator == null || exists.test(coordinator.bucket())) {
+      return false;
+    }
+    coordinator = null;
+    return true;
   }
 
   /** Takes out the writes at the front of a lane that have their last answers. */

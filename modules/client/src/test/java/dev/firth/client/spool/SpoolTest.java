@@ -3,6 +3,7 @@ package dev.firth.client.spool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -65,6 +66,39 @@ final class SpoolTest {
       Files.write(index, torn);
 
       assertThat(drain(open())).isEqualTo("012345");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 12345", "true, 012345"})
+  void aFileIsReadAgainOnlyIfDamageThatWasPassedIsMended(boolean isPutBack, String expected)
+      throws IOException {
+    filled().close();
+    Path file = Folders.numberedFiles(folder).get(0);
+    byte[] whole = Files.readAllBytes(file);
+    byte[] damaged = whole.clone();
+    damaged[50]++;
+    Files.write(file, damaged);
+    try (Spool spool = open()) {
+      spool.remove(spool.read());
+    }
+    open().close();
+    Files.write(file, isPutBack ? whole : damaged);
+
+    assertThat(drain(open())).isEqualTo(expected);
+  }
+
+  @Test
+  void aCursorThatCannotBeSavedStaysBehindAndFailsNothing() throws IOException {
+    Path path = Files.createFile(folder.resolve("unwritable"));
+    try (Spool spool = filled();
+        RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      Cursor cursor = new Cursor(file, folder.resolve("damaged"));
+      Entry entry = spool.read();
+
+      cursor.movePast(entry);
+
+      assertThat(cursor.load(entry.segment)).isZero();
     }
   }
 

@@ -260,6 +260,11 @@ class SessionOrderTest {
     }
 
     @Override
+    public boolean hasBucket(int bucket) {
+      return true;
+    }
+
+    @Override
     public boolean isBehind() {
       return false;
     }

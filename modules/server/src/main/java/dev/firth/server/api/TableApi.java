@@ -24,6 +24,7 @@ import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
+import dev.firth.wire.Home;
 import dev.firth.wire.TableName;
 import java.util.HashMap;
 import java.util.List;
@@ -204,16 +205,20 @@ final class TableApi {
     return targets
         .lookUp(name)
         .thenCompose(
-            target -> node.writes().written(target.table().ref(), bucketOf(question, target), ids))
+            target ->
+                node.writes().written(target.table().ref(), bucketOf(question, ids, target), ids))
         .thenApply(written -> Map.of("written", written));
   }
 
-  private static int bucketOf(Question question, Target target) {
+  private static int bucketOf(Question question, List<String> ids, Target target) {
     StreamLayout layout = target.table().layout();
     Integer bucket = question.bucket();
     String key = question.key();
     if (bucket == null && key != null) {
       return target.schema().bucketOfKey(key);
+    }
+    if (bucket == null && ids.size() == 1) {
+      return Home.of(ids.getFirst(), layout.keyText(), layout.buckets());
     }
     if (bucket == null || bucket < 0 || bucket >= layout.buckets()) {
       throw invalid("Give a 'key', or a 'bucket' from 0 to " + (layout.buckets() - 1));

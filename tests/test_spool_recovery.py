@@ -1,0 +1,130 @@
+"""Nothing stops a Python spool for good, and it reports a loss if and only if there is one."""
+
+import contextlib
+import decimal
+import math
+import shutil
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+import firth
+from dev_cluster import DevCluster
+from firth._errors import unavailable
+from firth._pipeline import Pipeline
+
+SCHEMA = pa.schema([("robot", pa.string()), ("price", pa.decimal128(9, 2))])
+ROW = {"robot": "r", "price": 1}
+
+
+@contextlib.contextmanager
+def offline(table: str, folder: Path, **options: Any) -> Iterator[firth.SpooledWriter]:
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        with firth.Client(f"http://127.0.0.1:{deaf.getsockname()[1]}") as client:
+            yield client.spooled_writer(table, folder, **options)
+
+
+@pytest.fixture
+def client(cluster: DevCluster) -> Iterator[firth.Client]:
+    with firth.Client(cluster.url) as client:
+        yield client
+
+
+def test_a_write_that_the_client_cannot_convert_is_set_aside(
+    client: firth.Client, table: str, tmp_path: Path
+) -> None:
+    client.create_table(table, SCHEMA, key="robot")
+    writer = client.spooled_writer(table, tmp_path)
+    unprintable = writer.write(ROW | {"price": -(7**9000)})
+    later = writer.write(ROW)
+
+    with pytest.raises(firth.FirthError, match="Set aside"):
+        writer.flush()
+    assert [write.id for write in writer.refused()] == [unprintable]
+    assert client.writer(table).written("r", {later: ROW}) == [True]
+
+
+@pytest.mark.parametrize("name", ["python", "not-the-key"])
+def test_a_stored_write_is_not_refused_for_a_column_that_was_dropped_since(
+    cluster: DevCluster, client: firth.Client, table: str, tmp_path: Path, name: str
+) -> None:
+    client.create_table(table, SCHEMA, key="robot")
+    with offline(table, tmp_path / "copy", name=name) as writer:
+        writer.write(ROW)
+        writer.write(pa.Table.from_pylist([ROW, ROW | {"robot": "s"}], SCHEMA))
+    client.spooled_writer(table, shutil.copytree(tmp_path / "copy", tmp_path / "sent")).flush()
+    cluster.catalog().load_table(table).update_schema().delete_column("price").commit()
+
+    writer = client.spooled_writer(table, tmp_path / "copy")
+    new = writer.write(ROW)
+    with pytest.raises(firth.FirthError, match="price"):
+        writer.flush()
+    assert [write.id for write in writer.refused()] == [new]
+
+
+@pytest.mark.parametrize("after_an_outage", [False, True])
+def test_an_offset_that_is_given_twice_is_reported_once(
+    client: firth.Client,
+    table: str,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    after_an_outage: bool,
+) -> None:
+    client.create_table(table, SCHEMA, key="robot")
+    writer = client.spooled_writer(table, tmp_path)
+    writer.write(ROW)
+    writer.flush()
+    acknowledge, send = Pipeline._acknowledge, Pipeline._send
+    outages = [unavailable("The link is down")] * after_an_outage
+
+    def as_if_restored(pipeline: Pipeline, answer: Any) -> None:
+        answer["parts"][0]["offset"] -= 1
+        answer["parts"][0]["duplicate"] = False
+        acknowledge(pipeline, answer)
+
+    def give_up_first(pipeline: Pipeline) -> None:
+        if outages and pipeline._waiting:
+            pipeline._fail_all(outages.pop())
+        send(pipeline)
+
+    monkeypatch.setattr(Pipeline, "_acknowledge", as_if_restored)
+    monkeypatch.setattr(Pipeline, "_send", give_up_first)
+    writer.write(ROW)
+
+    with pytest.raises(firth.FirthError, match="older copy"):
+        writer.flush()
+    writer.flush()
+    assert not list(writer.refused())
+
+
+def test_nan_in_a_cell_means_the_same_whether_or_not_the_table_has_been_reached(
+    client: firth.Client, table: str, tmp_path: Path
+) -> None:
+    nan = math.nan
+    pose = pa.struct([("x", pa.float64()), ("floor", pa.int32()), ("room", pa.string())])
+    columns: dict[str, tuple[pa.DataType, list[Any]]] = {
+        "robot": (pa.string(), ["r", "r", "r"]),
+        "longs": (pa.list_(pa.int64()), [[2**60 + 1, nan], nan, [None]]),
+        "doubles": (pa.list_(pa.float64()), [[1, nan, None], [], None]),
+        "floats": (pa.list_(pa.float32()), [np.array([0.1, nan], np.float32), None, None]),
+        "prices": (pa.list_(pa.decimal128(9, 2)), [None, [decimal.Decimal("1.25"), nan], []]),
+        "only_gaps": (pa.list_(pa.float64()), [[nan], None, [None]]),
+        "pose": (pose, [{"x": nan, "floor": nan, "room": nan}, None, {"floor": 2}]),
+        "paths": (pa.list_(pa.list_(pose)), [None, [[{"x": nan}, nan], nan], [[{"floor": nan}]]]),
+    }
+    frame = pd.DataFrame({name: cells for name, (_, cells) in columns.items()})
+    with offline(table, tmp_path) as writer:
+        write_id = writer.write(frame)
+    schema = pa.schema([(name, kind) for name, (kind, _) in columns.items()])
+    client.create_table(table, schema, key="robot")
+
+    client.spooled_writer(table, tmp_path).flush()
+
+    assert client.writer(table).written("r", {write_id: frame}) == [True]
