@@ -139,7 +139,7 @@ paths:
     post:
       operationId: written
       summary: Which write IDs one bucket has durably accepted
-      description: An ID may have been used for other rows. To compare them, send the write with `compare=true`.
+      description: An ID may have been used for other rows. To compare them, send the write with `compare=true`. Given one ID, and no key or bucket, it asks the bucket that is the home of that ID.
       requestBody:
         required: true
         content:
