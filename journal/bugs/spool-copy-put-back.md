@@ -1,0 +1,19 @@
+# A sound copy of a damaged spool file was not read again
+
+**Found by** the test of clients under faults, on 0.4.0. A run passed a damaged write and ended before the end of its file. A copy was put back, as the error advises. The next `flush` succeeded with 8,999 of 9,000 rows.
+
+**Cause:** the cursor held for any file of that name, and stood past the damage.
+
+## Fix
+
+Before the cursor passes damage, the checksum of the whole segment is saved in the file `damaged`. If the segment has another when the spool opens, it is read from its start.
+
+| Option | Verdict |
+|---|---|
+| Leave the cursor before the damage | A robot whose runs are too short for one segment would never get past it |
+| Look at the `.damaged` files in `refused/` | Whoever puts a copy back is likely to delete them |
+| Compare the files' times | A robot cannot trust its clock |
+
+**Cost:** one read of up to 4 MiB for each damaged stretch. Writes of that segment that had been refused are tried again. A cursor that 0.4.0 moved past damage still holds.
+
+**Tests:** `SpoolTest.aFileIsReadAgainOnlyIfDamageThatWasPassedIsMended`, and its twin in `test_spool_files.py`.
