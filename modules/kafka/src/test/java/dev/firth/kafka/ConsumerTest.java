@@ -103,6 +103,16 @@ class ConsumerTest {
       assertThat(consumer.offsetsForTimes(Map.of(partition, beforeMs)).get(partition).offset())
           .isEqualTo(0);
       assertThat(consumer.beginningOffsets(List.of(partition))).containsEntry(partition, 0L);
+
+      // A search may start a few seconds early, so find a time that is past those rows.
+      long laterMs;
+      do {
+        Thread.sleep(100);
+        laterMs = System.currentTimeMillis();
+      } while (consumer.offsetsForTimes(Map.of(partition, laterMs)).get(partition) != null);
+      cluster.write("t.raw", "{\"_timestamp\": \"2020-01-01T00:00:00Z\"}");
+      assertThat(consumer.offsetsForTimes(Map.of(partition, laterMs)).get(partition).offset())
+          .isEqualTo(3);
     }
   }
 

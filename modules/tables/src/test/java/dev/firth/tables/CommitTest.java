@@ -152,7 +152,7 @@ final class CommitTest {
                 owner.commitUrgently(old.ref(), List.of(cluster.flush(old, 0, 0, 1)))))
         .isEmpty();
     assertThat(cluster.loop.await(owner.load(old.ref()))).isEmpty();
-    assertThat(cluster.commit(1, successor)).containsExactly(successor.origin());
+    assertThat(cluster.commit(1, successor)).containsExactly(10_000_000_000L);
   }
 
   @Test

@@ -254,13 +254,15 @@ public final class Ledger {
     return origins.getOrDefault(table, 0L);
   }
 
-  /** A table keeps its origin, which lies above all offsets of the last table of its name. */
+  /** A table keeps its origin: 0 for a new name, and otherwise above the last table's offsets. */
   void publishOrigin(TableName name, UUID table, long origin) {
     boolean fits = origins.computeIfAbsent(table, _ -> origin) == origin;
     if (tablesByName.get(name) instanceof UUID last && !last.equals(table)) {
       for (int bucket = 0; bucket < buckets(last); bucket++) {
         fits &= origin > origin(last) + history(last, bucket).rows.size();
       }
+    } else if (!tablesByName.containsKey(name)) {
+      fits &= origin == 0;
     }
     if (!fits) {
       world.fail("P3 offset", name + " begins at " + origin);
