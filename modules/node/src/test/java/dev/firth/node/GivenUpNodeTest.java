@@ -30,7 +30,7 @@ final class GivenUpNodeTest {
   private final Map<String, byte[]> backup;
 
   GivenUpNodeTest(String damaged, boolean lost) {
-    StoreDump left = leftByAKilledNode();
+    StoreDump left = leftByAKilledNode(1);
     loop = new ManualLoop(2, left.lastModifiedMs());
     store = left.restore(loop::wallMs);
     log = Segment.prefix(Segment.writer(list("logs/").getFirst()));
@@ -87,7 +87,7 @@ final class GivenUpNodeTest {
     assertThat(node.write("first", "early", "{'n': 1}").duplicate()).isTrue();
   }
 
-  private static StoreDump leftByAKilledNode() {
+  static StoreDump leftByAKilledNode(int lateWrites) {
     ManualLoop loop = new ManualLoop(1, 1_700_000_000_000L);
     MemoryStore store = new MemoryStore(loop::wallMs);
     LoneNode node = new LoneNode("killed", loop, store);
@@ -102,7 +102,9 @@ final class GivenUpNodeTest {
       node.write(table, "early", "{'n': 1}");
     }
     loop.advance(15_000);
-    node.write("second", "late", "{'n': 2}");
+    for (int n = 0; n < lateWrites; n++) {
+      node.write("second", "late" + n, "{'n': 2}");
+    }
     return StoreDump.of(store);
   }
 

@@ -26,6 +26,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bundle has one outcome, whoever dies, and whatever becomes of the object that states it. */
 @Tag("slow")
@@ -102,6 +104,21 @@ final class BundleOutcomeStoriesTest {
       Write[] shares = send("open");
       story.world.run(600);
       assertThat(shares).noneMatch(Write::acknowledged);
+      return shares;
+    }
+
+    Write[] withACorruptVerdict() {
+      String key = VERDICTS + story.incarnation(0);
+      Write[] shares = unrecorded();
+      story.faults.crash(owners.getFirst(), 1_500);
+      story.faults.cutFromStore(BundleOutcomeStoriesTest::isVerdict, true, FOREVER);
+      story.until(() -> store(story).peek(key) != null);
+      story.faults.heal();
+      story.faults.corrupt(key, FOREVER);
+
+      story.world.run(A_WHILE_MS);
+
+      assertThat(Damages.damage(story)).anyMatch(damage -> damage.object().equals(key));
       return shares;
     }
 
@@ -308,20 +325,34 @@ final class BundleOutcomeStoriesTest {
   @Stories
   void aCorruptVerdictStopsARescueUntilItIsRestored(long seed) {
     Stage stage = new Stage(seed);
-    Story story = stage.story;
-    String key = VERDICTS + story.incarnation(0);
-    Write[] shares = stage.unrecorded();
-    story.faults.crash(stage.owners.getFirst(), 1_500);
-    story.faults.cutFromStore(BundleOutcomeStoriesTest::isVerdict, true, FOREVER);
-    story.until(() -> store(story).peek(key) != null);
-    story.faults.heal();
-    story.faults.corrupt(key, FOREVER);
+    Write[] shares = stage.withACorruptVerdict();
 
-    story.world.run(A_WHILE_MS);
-
-    assertThat(Damages.damage(story)).anyMatch(damage -> damage.object().equals(key));
     assertThat(shares).noneMatch(Write::visible);
-    Damages.endWith(story, shares);
+    Damages.endWith(stage.story, shares);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a node whose record or holdings are damaged is retired without a rescue",
+      withExceptions = AssertionError.class)
+  void droppingItsTablesGivesACorruptVerdictUp() {
+    Stage stage = new Stage(1);
+    Story story = stage.story;
+    String coordinator = story.incarnation(0);
+    stage.withACorruptVerdict();
+
+    for (String table : List.of("frames", "other")) {
+      String path = "namespaces/fleet/tables/" + table + "?purgeRequested=true";
+      Api.Reply drop =
+          story.await(then -> story.rig.clients().api().catalog("DELETE", path, "", then));
+      assertThat(drop.status()).isIn(204, 404);
+    }
+    story.world.run(15 * 60_000);
+
+    assertThat(Damages.damage(story)).as("damage after the drops").isEmpty();
+    assertThat(store(story).keysUnder("logs/" + coordinator))
+        .as("at most the seal")
+        .hasSizeLessThan(2);
   }
 
   /** The owners look for it, as they keep their parts until the outcome is on the store. */

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where a follower's rows come from, and what an owner may not tell it. */
 class FollowStoriesTest {
@@ -169,6 +170,26 @@ class FollowStoriesTest {
   }
 
   /** Leaves one committed write in the first bucket. */
+  @Test
+  @ExpectedToFail(
+      value = "A follower's calls to an owner do not go through the store, as writes do",
+      withExceptions = AssertionError.class)
+  void aNodeThatIsCutFromTheOwnerTellsTheLatestOffset() {
+    Stream stream = begin(1, 1);
+    Host asked = other();
+    Host owner = story.owner(0);
+    story.faults.cut(asked.name(), owner.name(), FOREVER);
+    story.until(story.write(stream.via(owner.name()))::visible);
+
+    List<CompletableFuture<Long>> tries = new ArrayList<>();
+    for (int second = 0; second < 15; second++) {
+      tries.add(ask(asked, reader -> reader.latest(table, 0)));
+      story.world.run(1_000);
+    }
+
+    assertThat(tries).anySatisfy(latest -> assertThat(latest).isCompletedWithValue(end()));
+  }
+
   private Stream begin(long seed, int buckets) {
     story = new Story(seed + Long.getLong("firth.sim.shift", 0), buckets, 4_000);
     table = story.table.ref();

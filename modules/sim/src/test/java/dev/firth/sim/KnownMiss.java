@@ -4,8 +4,8 @@ import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
- * A broken time limit, for a test that is expected to fail. Any other error, such as a lost write,
- * still fails that test.
+ * A broken limit of time or order, for a test that is expected to fail. Any other error, such as a
+ * lost write, still fails that test.
  */
 @SuppressWarnings("serial")
 final class KnownMiss extends AssertionError {

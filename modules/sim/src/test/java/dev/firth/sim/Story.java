@@ -28,6 +28,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stage for a scripted scenario: three nodes, one table and a reader, with the shortest
@@ -89,8 +90,13 @@ final class Story {
 
   /** A stream to each bucket of a new table. */
   List<Stream> another(String name, int buckets) {
+    return another(name, buckets, null);
+  }
+
+  /** The transform, if there is one, partitions the table. */
+  List<Stream> another(String name, int buckets, @Nullable String transform) {
     Admin admin = new Admin(rig.clients());
-    admin.create(Admin.name(name), buckets, false, true);
+    admin.create(Admin.name(name), buckets, transform, true);
     until(admin::idle);
     StreamTable made = load(Admin.name(name));
     return IntStream.range(0, buckets)

@@ -23,9 +23,18 @@ final class TimedWriters {
   private boolean stopped;
 
   TimedWriters(Story story, int buckets) {
+    this(story, IntStream.range(0, buckets).mapToObj(story::stream).toList());
+  }
+
+  TimedWriters(Story story, List<Stream> streams) {
     this.story = story;
-    streams = IntStream.range(0, buckets).mapToObj(story::stream).toList();
+    this.streams = streams;
     step(0);
+  }
+
+  /** Times a write that has just been sent. */
+  void time(Write write) {
+    unacknowledged.add(new Timed(write, story.world.nowMs()));
   }
 
   /** Sends no more, and waits until all that was sent is visible. */
@@ -48,7 +57,7 @@ final class TimedWriters {
     longestWaitMs = Math.max(longestWaitMs, ageMs(unacknowledged));
     longestLagMs = Math.max(longestLagMs, ageMs(invisible));
     if (!stopped && count % STEPS_BETWEEN_WRITES == 0) {
-      streams.forEach(stream -> unacknowledged.add(new Timed(story.send(stream), nowMs)));
+      streams.forEach(stream -> time(story.send(stream)));
     }
   }
 

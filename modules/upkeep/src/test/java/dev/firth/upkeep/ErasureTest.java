@@ -36,6 +36,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErasureTest {
   private static final long GRACE_MS = 600_000;
@@ -70,6 +71,21 @@ class ErasureTest {
     assertThat(awaitState("e", "erased").path("rows").asLong()).isEqualTo(12);
     assertThat(holders(engine)).isEmpty();
     assertThat(engine.numbers()).isEqualTo(numbers(24, n -> n % 2 == 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A rescued row matches only by the values that could be read",
+      withExceptions = AssertionError.class)
+  void aMalformedRowThatWasRescuedGoesToo() throws IOException {
+    Engine engine = new Engine(node, "firth.bad-rows", "rescue");
+    node.write(OneNode.SELF, "{'n': 0,, 'robot': 1, 'note': '" + SECRET + "'}");
+    assertThat(holders(engine)).isNotEmpty();
+
+    call("PUT", "e", "{'where': ['robot=1']}");
+    awaitState("e", "erased");
+
+    assertThat(holders(engine)).isEmpty();
   }
 
   @Test

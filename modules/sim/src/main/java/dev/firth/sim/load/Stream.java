@@ -126,7 +126,7 @@ public final class Stream {
     return begin(id, (int) world.between(1, Write.MAX_ROWS));
   }
 
-  private Write begin(String id, int rows) {
+  Write begin(String id, int rows) {
     last = clients.ledger().newWrite(table.ref().uuid(), bucket, buckets, id, rows, last);
     return last;
   }

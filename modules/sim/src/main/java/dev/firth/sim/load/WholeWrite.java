@@ -5,6 +5,7 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Place;
 import java.util.List;
+import java.util.function.Function;
 
 /** A write of several keys: some rows on each of some streams, sent as one. */
 public final class WholeWrite {
@@ -14,9 +15,17 @@ public final class WholeWrite {
 
   /** The streams began under the same N, and belong to one client from now on. */
   public static List<Write> send(List<Stream> streams, String id) {
+    return send(streams, stream -> stream.begin(id));
+  }
+
+  public static List<Write> send(List<Stream> streams, String id, int rowsOnEach) {
+    return send(streams, stream -> stream.begin(id, rowsOnEach));
+  }
+
+  private static List<Write> send(List<Stream> streams, Function<Stream, Write> share) {
     Sender sender = streams.getFirst().sender;
     streams.forEach(sender::adopt);
-    Message message = begin(streams, id);
+    Message message = begin(streams, share);
     sender.submit(message);
     return message.shares();
   }
@@ -56,7 +65,11 @@ public final class WholeWrite {
   }
 
   private static Message begin(List<Stream> streams, String id) {
-    List<Write> shares = streams.stream().map(stream -> stream.begin(id)).toList();
+    return begin(streams, stream -> stream.begin(id));
+  }
+
+  private static Message begin(List<Stream> streams, Function<Stream, Write> shareOf) {
+    List<Write> shares = streams.stream().map(shareOf).toList();
     shares.forEach(share -> share.goesWith(shares));
     return new Message(List.copyOf(streams), shares, streams.getFirst().schema());
   }
