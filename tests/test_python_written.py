@@ -44,6 +44,19 @@ def test_rows_that_were_rescued_for_their_key_stay_duplicates_when_columns_are_a
         assert [repeat.duplicate_rows for repeat in repeats] == [1, 2]
 
 
+def test_a_row_without_its_key_that_was_stored_from_arrow_data_stays_a_duplicate(
+    cluster: DevCluster, table: str
+) -> None:
+    """The client of 0.4.0 sent such dicts in that form."""
+    with firth.Client(cluster.url) as client:
+        client.create_table(table, SCHEMA, key="robot", properties={"firth.bad-rows": "rescue"})
+        writer = client.writer(table)
+        in_all_columns = pa.Table.from_pylist([{"n": 1}], writer.schema)
+        assert writer.write(in_all_columns, id="r:1").result().bad_rows
+
+        assert writer.write({"n": 1}, id="r:1").result().duplicate_rows == 1
+
+
 def test_a_write_that_was_taken_without_its_null_for_a_dropped_column_stays_a_duplicate(
     cluster: DevCluster, table: str
 ) -> None:

@@ -16,4 +16,6 @@ Before the cursor passes damage, the checksum of the whole segment is saved in t
 
 **Cost:** one read of up to 4 MiB for each damaged stretch. Writes of that segment that had been refused are tried again. A cursor that 0.4.0 moved past damage still holds.
 
+The case that first showed it expected the next `flush` to succeed. That now [reports the damage](spool-restart-hid-losses.md) that the killed run had left unreported, so the case was run again with a second `flush`.
+
 **Tests:** `SpoolTest.aFileIsReadAgainOnlyIfDamageThatWasPassedIsMended`, and its twin in `test_spool_files.py`.

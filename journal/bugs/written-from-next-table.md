@@ -8,4 +8,6 @@
 
 **Cost:** one more request for each call of `written`.
 
+The case that first showed it asked [by IDs alone](written-by-ids-alone.md), so it was run again with the rows. The cases that share its Java program needed that change too.
+
 **Tests:** `LongLivedClientTest.aWriterIsNotToldWhatTheNextTableOfItsNameHas`, and its twin in `test_python_written.py`.

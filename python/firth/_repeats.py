@@ -60,12 +60,13 @@ class Repeats:
     def _other_forms(self, write: Write, code: str) -> Iterator[_messages.Batch]:
         """The same dicts as JSON rounds them and, after a `conflict`, in the earlier schemas.
 
-        Dicts that do not fit may have been taken without their nulls for a dropped column.
+        Dicts that do not fit may have been taken as Arrow data: without their nulls for a dropped
+        column, or with no key.
         """
         may_have_fitted = code == "id_reused" and write.batch.is_typed_json
         if not (write.dicts and (may_have_fitted or _has_float32(pa.struct(write.batch.schema)))):
             return
-        converters = [self._table.converter]
+        converters = [DictConverter(self._table.converter.schema)]
         if code == "conflict":
             if write.revision not in self._earlier:
                 self._earlier = {write.revision: self._table.earlier()}
