@@ -51,9 +51,6 @@ public final class Api {
   private static final Duration FIRST_TIMEOUT = Duration.ofMillis(2 * Timeouts.SILENT_MS);
   private static final int SILENT_BEFORE_SLOW = 4;
 
-  /** Long enough for a whole cluster to restart. */
-  private static final Duration OUTAGE = Duration.ofSeconds(30);
-
   /** How long a node may keep unattended work waiting before it is asked whether it is alive. */
   private static final Duration QUIET = Duration.ofMillis(Timeouts.OVERDUE_MS);
 
@@ -86,8 +83,8 @@ public final class Api {
 
   /**
    * This API for work that nobody watches, which may start during an outage. If no node has ever
-   * answered, a call logs a warning and tries for 30 s, where it would otherwise fail at once. A
-   * call also leaves a node that stops answering within seconds, however long its own timeout.
+   * answered, a call logs a warning and keeps trying, where it would otherwise fail at once. A call
+   * also leaves a node that stops answering within seconds, however long its own timeout.
    */
   public Api unattended() {
     return new Api(http, nodes, token, giveUpAfter, true);
@@ -127,7 +124,6 @@ public final class Api {
       String method, String path, @Nullable Object body, Duration firstTimeout) {
     long startMs = IoThread.nowMs();
     boolean warned = false;
-    Duration firstAnswerWithin = unattended ? OUTAGE : Duration.ZERO;
     Duration timeout = firstTimeout;
     Duration pulseTimeout = FIRST_PULSE_TIMEOUT;
     Set<Node> tried = new HashSet<>();
@@ -178,12 +174,11 @@ public final class Api {
           timeouts++;
         } else if (nodes.neverReached(IoThread.nowMs())) {
           // No amount of waiting mends a wrong certificate.
-          if (e instanceof SSLException
-              || IoThread.nowMs() - startMs >= firstAnswerWithin.toMillis()) {
+          if (e instanceof SSLException || !unattended) {
             throw failure;
           } else if (!warned) {
             warned = true;
-            long seconds = Math.min(firstAnswerWithin.toSeconds(), giveUpAfter.toSeconds());
+            long seconds = giveUpAfter.toSeconds();
             LOG.log(Level.WARNING, "%s. Trying for %d s".formatted(failure.getMessage(), seconds));
           }
         }

@@ -11,7 +11,9 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Clients that start while the only node is down. Each try asks for the token, and is counted. */
@@ -41,6 +43,15 @@ class ApiTest {
   }
 
   @Test
+  @Tag("slow")
+  void anImportWaitsAtItsStartAsLongAsLater() {
+    long end = System.nanoTime() + Duration.ofSeconds(36).toNanos();
+    try (FirthClient client = FirthClient.connect(outageUntil(() -> System.nanoTime() > end))) {
+      assertThat(client.bulkImport("night").attempt(0).id()).isEqualTo("a1");
+    }
+  }
+
+  @Test
   void anotherCallFailsAtItsFirstTry() {
     try (FirthClient client = FirthClient.connect(endingOutage())) {
       assertThatThrownBy(() -> client.api().get("/api/cluster"))
@@ -59,10 +70,14 @@ class ApiTest {
   }
 
   private ClientSettings endingOutage() {
+    return outageUntil(() -> tries.getAndIncrement() == TRIES_IN_OUTAGE);
+  }
+
+  private ClientSettings outageUntil(BooleanSupplier over) {
     return ClientSettings.of(url)
         .withTokens(
             () -> {
-              if (tries.getAndIncrement() == TRIES_IN_OUTAGE) {
+              if (over.getAsBoolean() && !placeholder.isClosed()) {
                 startNode();
               }
               return null;
