@@ -15,4 +15,4 @@
 
 **Test:** `DamagedRowsTest.csv`, with 150 seeds for each of four delimiters. Without the fix each failed at seed 6.
 
-**Cannot be fixed:** two tears in the last column of a comma-separated file can leave valid CSV in which every value fits. It is the same bytes as a file with one long cell.
+Two tears can also [leave valid CSV](import-two-torn-lines.md), in which no row is bad.

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unless the reading stops, the rows that are loaded and those set aside are the input's rows. */
 class DamagedRowsTest {
@@ -65,6 +66,37 @@ class DamagedRowsTest {
       read += isAccountedFor(seed, "id,note,km\n".replace(",", delimiter), rows, "\n") ? 1 : 0;
     }
     assertThat(read).isGreaterThan(SEEDS / 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",", ";", "\t", ", "})
+  void twoTearsThatLeaveValidCsvDoNotSwallowTheRowsBetween(String delimiter) throws IOException {
+    String columns = "id long, place string, note string";
+    for (String second : List.of("4,e,\"", "4,\"")) {
+      byte[] text =
+          ("id,place,note\n1,a,b\n2,c,\"to\n3,d,ok\n" + second + "\n5,f,g\n")
+              .replace(",", delimiter)
+              .getBytes(UTF_8);
+      Sample unsure = new Sample(folder, text, ReadOptions.NONE);
+
+      assertThatThrownBy(() -> unsure.rows(columns))
+          .hasMessageContainingAll("line 3", "--quoting csv");
+      assertThatThrownBy(() -> unsure.sorted(columns, Long.MAX_VALUE, ROWS))
+          .hasMessageContaining("line 3");
+      Sample sure = new Sample(folder, text, ReadOptions.NONE.with("quoting", "CSV"));
+      assertThat(sure.sorted(columns, Long.MAX_VALUE, ROWS).bad()).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The same bytes are one cell that ends with a line end, which is common",
+      withExceptions = AssertionError.class)
+  void aTearAfterTheQuoteThatStartsALineIsNoticed() {
+    String text = "id,note\n\"1\",a\n\"2\",\"to\n\"\n\"4\",b\n";
+
+    assertThatThrownBy(() -> sample(text).rows("id long, note string"))
+        .hasMessageContaining("line 3");
   }
 
   @Test

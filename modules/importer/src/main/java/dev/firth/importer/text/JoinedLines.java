@@ -1,6 +1,7 @@
 package dev.firth.importer.text;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Tells a record whose quotes join lines that could each be a row. In a text without quoting, that
@@ -14,14 +15,21 @@ final class JoinedLines {
   static final String TORN =
       "a quote that opens here joins lines that could be rows into one bad row. Mend the quote, or the row";
 
+  static final String TORN_TWICE =
+      "quotes join lines that could be rows, from one that may be torn to another. Mend them, or"
+          + " give --quoting csv if the quotes enclose a cell";
+
   private final char delimiter;
   private final int width;
 
   private boolean joined;
   private boolean shortLine;
 
-  /** Whether a line after the first has a row's cells, or its closing quote could open a cell. */
+  /** Whether a line after the first has a row's cells. */
   private boolean laterRow;
+
+  /** Whether the quote that closes a cell of several lines follows a delimiter. */
+  private boolean closingQuoteCouldOpen;
 
   /** The cell in which the current line starts. */
   private int firstCell;
@@ -47,6 +55,7 @@ final class JoinedLines {
     joined = false;
     shortLine = false;
     laterRow = false;
+    closingQuoteCouldOpen = false;
     firstCell = 0;
     enclosed = 0;
   }
@@ -66,7 +75,18 @@ final class JoinedLines {
         enclosed = 0;
       }
     }
-    laterRow |= manyLines && text[text[to - 1] == ' ' ? to - 2 : to - 1] == delimiter;
+    closingQuoteCouldOpen |= manyLines && endsWithDelimiter(i -> text[i], from, to);
+  }
+
+  /** One space may follow it. */
+  boolean endsWithDelimiter(IntUnaryOperator charAt, int from, int to) {
+    return to - from > 1
+        && charAt.applyAsInt(charAt.applyAsInt(to - 1) == ' ' ? to - 2 : to - 1) == delimiter;
+  }
+
+  /** For a record that has ended: whether it could be two torn lines and the rows between them. */
+  boolean couldBeTornTwice(int cells) {
+    return closingQuoteCouldOpen && !shortLine && (laterRow || cellsThrough(cells - 1) >= width);
   }
 
   /** For a record that has ended. */
@@ -76,7 +96,9 @@ final class JoinedLines {
 
   /** For a record that has ended: whether it may be a torn line and the rows that followed it. */
   boolean mayHoldLaterRows(int cells) {
-    return laterRow || (joined && enclosed > 0 && cellsThrough(cells - 1) >= width);
+    return laterRow
+        || closingQuoteCouldOpen
+        || (joined && enclosed > 0 && cellsThrough(cells - 1) >= width);
   }
 
   /** For a record that was read whole. Only a quoted cell can hold a line end or a delimiter. */
