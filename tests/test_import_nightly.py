@@ -2,7 +2,7 @@
 
 import json
 import shutil
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
 
@@ -98,6 +98,43 @@ def test_a_night_that_died_does_not_hold_up_the_next(
     assert numbers(cluster, table) == ([1, 2] if gone else [0, 1, 2])
 
 
+def test_a_plan_outwaits_a_run_that_has_just_died_and_refuses_a_live_one(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    dead, live = (
+        ("import", "plan", name, str(tmp_path), "--new-files") for name in (table, f"{table}_live")
+    )
+    arrive(tmp_path, 0)
+    with firth.Client(cluster.url) as client, ThreadPoolExecutor() as pool:
+        running = client.bulk_import(cluster.firth(*live).stdout.strip())
+        cluster.firth(*dead)
+        arrive(tmp_path, 1)
+        running.heartbeat("worker", 0.5, 0.005)
+        planned, refused = pool.submit(cluster.firth, *dead), pool.submit(refusal, cluster, *live)
+        while wait([refused], timeout=1).not_done:
+            running.heartbeat("worker", 0.5, 0.005)
+
+        assert "1.csv" in refused.result()
+        assert running.status().activity == "running"
+    for step in "work", "commit":
+        cluster.firth("import", step, planned.result().stdout.strip())
+    assert numbers(cluster, table) == [0, 1]
+
+
+def test_a_run_that_is_resumed_by_its_id_fails_if_it_leaves_new_files(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    job = table, str(tmp_path), "--new-files", f"--id={table}"
+    arrive(tmp_path, 0)
+    cluster.firth("import", "plan", *job)
+    cluster.firth("import", "plan", *job)
+    arrive(tmp_path, 1)
+
+    assert "1.csv" in refusal(cluster, "import", "plan", *job)
+    assert "1.csv" in refusal(cluster, "import", *job)
+    assert numbers(cluster, table) == [0]
+
+
 def test_a_first_night_that_died_does_not_keep_the_name_from_one_with_another_id(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
@@ -162,6 +199,33 @@ def test_a_moved_file_is_not_taken_for_new_but_its_lookalike_is(
     cluster.firth(*nightly, "--skip-changed")
 
     assert numbers(cluster, table) == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a new file")
+@pytest.mark.parametrize("how", ["copied", "moved on the store", "streamed"])
+def test_a_file_whose_rows_the_table_has_is_not_loaded_again(
+    cluster: DevCluster, table: str, tmp_path: Path, how: str
+) -> None:
+    arrive(tmp_path, 0)
+    place, file = str(tmp_path), tmp_path / "0.csv"
+    if how == "copied":
+        cluster.firth("import", table, place)
+        shutil.copyfile(file, tmp_path / "copy.csv")
+    elif how == "streamed":
+        cluster.firth("table", "create", table, "day string, n long", "--key=n")
+        cluster.firth("write", table, str(file))
+        numbers(cluster, table, 1)
+    else:
+        store, folder = cluster.filesystem(), f"{cluster.store['bucket']}/landing/{table}"
+        with store.open_output_stream(f"{folder}/0.csv") as upload:
+            upload.write(file.read_bytes())
+        place = f"s3://{folder}"
+        cluster.firth("import", table, place)
+        store.move(f"{folder}/0.csv", f"{folder}/done.csv")
+
+    cluster.firth("import", table, place, "--new-files", "--skip-changed")
+
+    assert numbers(cluster, table) == [0]
 
 
 def test_an_empty_folder_has_no_new_files(cluster: DevCluster, table: str, tmp_path: Path) -> None:

@@ -129,3 +129,19 @@ def test_a_required_member_of_a_null_struct_is_null_in_a_workers_file(
     bulk.commit()
 
     assert cluster.catalog().load_table(table).scan("box.width is null").to_arrow().num_rows == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the pages show it")
+def test_false_bounds_hide_no_row_when_a_worker_vouches_for_them(
+    cluster: DevCluster, table: str
+) -> None:
+    rows = pa.table({"n": [1000, 1500, 2000]})
+    sound = parquet(rows, compression="none", use_dictionary=False)
+    false = sound.replace((1500).to_bytes(8, "little"), (9000).to_bytes(8, "little"))
+    bulk = Bulk(cluster, table, 1, rows.schema)
+
+    status, _ = bulk.call("PUT", "/parts/0", bulk.upload(0, false) | {"check_pages": False})
+
+    if status != 400:
+        bulk.commit()
+        assert cluster.catalog().load_table(table).scan("n > 2000").to_arrow().num_rows == 1

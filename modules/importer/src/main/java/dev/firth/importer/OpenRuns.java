@@ -4,10 +4,12 @@ import dev.firth.client.BulkImport;
 import dev.firth.client.FirthClient;
 import dev.firth.client.ImportStatus;
 import dev.firth.importer.input.InputFile;
+import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -20,6 +22,9 @@ import java.util.stream.Collectors;
  */
 record OpenRuns(
     FirthClient client, Job job, String settings, List<InputFile> found, Consumer<String> notes) {
+  /** A little longer than a killed run counts as running. */
+  private static final int WAIT_SECONDS = 35;
+
   /** A shell's glob that has grown gives other places, and so another ID, to the same job. */
   boolean covers(BulkImport earlier) {
     return earlier.status().options().path("settings").asText().equals(settings)
@@ -67,12 +72,24 @@ record OpenRuns(
       abort(earlier, obstacle.get());
       return false;
     }
-    lacking.ifPresent(
-        uri ->
-            notes.accept(
-                "Import %s is still running, and lacks new files such as %s. Plan again once it has committed"
-                    .formatted(status.id(), uri)));
     return true;
+  }
+
+  /**
+   * Waits until the run has closed, or would be seen to have died. It does not end when the run
+   * merely stops running, as a live one does between its last part and its commit.
+   */
+  static void await(BulkImport earlier) throws InterruptedIOException {
+    try {
+      for (int s = 0;
+          s < WAIT_SECONDS && earlier.status().state() == ImportStatus.State.OPEN;
+          s++) {
+        TimeUnit.SECONDS.sleep(1);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Stopped while waiting for an earlier import");
+    }
   }
 
   private static boolean isRunning(ImportStatus status) {

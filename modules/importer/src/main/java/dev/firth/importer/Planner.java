@@ -59,29 +59,69 @@ public final class Planner {
   /**
    * The import to work on.
    *
-   * @param leavesFiles whether it is an earlier run's, which lacks files that have come since
+   * @param leavesFiles whether it is an earlier run's, which may lack files that have come since
    */
   public record Planned(ImportStatus status, boolean leavesFiles) {}
 
   /** Nothing if the job is for new files, and there are none. */
   public Optional<Planned> plan(Job job) throws IOException {
-    return plan(job, false);
+    return plan(job, find(job), false);
   }
 
-  /** As {@link #plan}, for a caller that does one import only, which should leave no files. */
+  /**
+   * As {@link #plan}, for a caller that does one import only. It fails if that would leave files.
+   */
   public Optional<ImportStatus> planWhole(Job job) throws IOException {
-    return plan(job, true).map(Planned::status);
+    for (boolean mayWait = job.id() == null; ; mayWait = false) {
+      List<InputFile> found = find(job);
+      Optional<Planned> planned = plan(job, found, true);
+      if (planned.isEmpty() || !planned.get().leavesFiles()) {
+        return planned.map(Planned::status);
+      }
+      ImportStatus status = planned.get().status();
+      BulkImport earlier = client.bulkImport(status.id());
+      List<InputFile> left = leftBy(earlier, job, found);
+      if (left.isEmpty()) {
+        return Optional.of(status);
+      }
+      String problem =
+          "Import %s, of an earlier run, lacks %d new file(s), such as %s"
+              .formatted(status.id(), left.size(), left.getFirst().uri());
+      if (!mayWait) {
+        throw new FirthException(
+            ErrorCode.CONFLICT,
+            problem + ". Finish it or abort it, and then plan again, with a new --id or none");
+      }
+      notes.accept(problem + ". Waiting to see whether it ends");
+      OpenRuns.await(earlier);
+    }
   }
 
-  private Optional<Planned> plan(Job job, boolean whole) throws IOException {
+  /** The files that neither the table nor this import has. */
+  private List<InputFile> leftBy(BulkImport bulk, Job job, List<InputFile> found)
+      throws IOException {
+    Set<String> pinned = new PinnedFiles(bulk).files().keySet();
+    return newFiles(job, new LoadedInputs(client, job.table(), found), _ -> {}).stream()
+        .filter(file -> !pinned.contains(file.uri()))
+        .toList();
+  }
+
+  private List<InputFile> find(Job job) throws IOException {
     TableName.parse(job.table());
-    List<InputFile> files =
-        job.load().mode() == Load.Mode.NEW_FILES
-            ? inputs.findAny(job.places(), job.folders(), notes)
-            : inputs.find(job.places(), job.folders(), notes);
+    return job.load().mode() == Load.Mode.NEW_FILES
+        ? inputs.findAny(job.places(), job.folders(), notes)
+        : inputs.find(job.places(), job.folders(), notes);
+  }
+
+  private Optional<Planned> plan(Job job, List<InputFile> files, boolean whole) throws IOException {
     Optional<ImportStatus> named = Optional.ofNullable(job.id()).flatMap(this::status);
     if (named.isPresent()) {
-      return Optional.of(new Planned(resume(named.get(), job, files), false));
+      ImportStatus resumed = resume(named.get(), job, files);
+      boolean leavesFiles =
+          job.load().mode() == Load.Mode.NEW_FILES
+              && resumed.state() == ImportStatus.State.OPEN
+              && !leftBy(client.bulkImport(resumed.id()), job, files).isEmpty();
+      return Optional.of(new Planned(resumed, leavesFiles));
     }
     return job.load().recurs()
         ? planNext(job, files, whole)
@@ -95,8 +135,7 @@ public final class Planner {
       throws IOException {
     boolean onlyNew = job.load().mode() == Load.Mode.NEW_FILES;
     LoadedInputs had = new LoadedInputs(client, job.table(), onlyNew ? found : List.of());
-    List<InputFile> files =
-        onlyNew ? notMoved(job, had.onlyNew(job.load().skipChanged(), notes)) : found;
+    List<InputFile> files = onlyNew ? newFiles(job, had, notes) : found;
     String kind = "-" + job.load().mode().name().toLowerCase(Locale.ROOT).replace('_', '-') + ".";
     String series = defaultId(job) + kind;
     OpenRuns runs = new OpenRuns(client, job, settings(job), found, notes);
@@ -117,7 +156,9 @@ public final class Planner {
   }
 
   /** Only files with new names are sampled, so that a night does not read all the earlier ones. */
-  private List<InputFile> notMoved(Job job, List<InputFile> files) throws IOException {
+  private List<InputFile> newFiles(Job job, LoadedInputs had, Consumer<String> notes)
+      throws IOException {
+    List<InputFile> files = had.onlyNew(job.load().skipChanged(), notes);
     List<InputFile> sampled = FileSamples.addTo(files, inputs);
     return sampled.equals(files)
         ? files
@@ -298,7 +339,8 @@ public final class Planner {
         .path("metadata");
   }
 
-  private ImportStatus resume(ImportStatus earlier, Job job, List<InputFile> files) {
+  private ImportStatus resume(ImportStatus earlier, Job job, List<InputFile> files)
+      throws IOException {
     if (earlier.state() == ImportStatus.State.COMMITTED && isVoid(earlier)) {
       throw new FirthException(
           ErrorCode.CONFLICT,
@@ -321,8 +363,7 @@ public final class Planner {
         && job.load().mode() == Load.Mode.NEW_FILES
         && earlier.state() == ImportStatus.State.COMMITTED) {
       // A nightly job with a fixed ID would otherwise succeed for ever, and load nothing.
-      List<InputFile> left =
-          new LoadedInputs(client, job.table(), files).onlyNew(job.load().skipChanged(), _ -> {});
+      List<InputFile> left = leftBy(bulk, job, files);
       if (!left.isEmpty()) {
         throw new FirthException(
             ErrorCode.CONFLICT,
