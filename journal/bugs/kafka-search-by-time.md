@@ -5,11 +5,6 @@ The test of the guards found that one request of 48 kB with 4,000 searches ran a
 
 **Cause:** both came from one step. The search found where rows written since T begin, and then read on, past records whose own timestamps were earlier. The manual promises the time of writing. Each search also held a page of 1 MiB, in no budget.
 
-**Fix:** that step is deleted. A search reads no rows, and gives the offset that a follower would get.
+**Fix:** the step now stops at a record with an old timestamp, and all searches together hold at most 64 pages of 256 KiB. At first I deleted the step, which [cut bounded reads short](read-up-to-a-time-missed-records.md). The options and the cost are there.
 
-Going by records' timestamps, as Kafka does, would need an index of them. Keeping the step under a budget would still have skipped the backlog.
-
-**Cost:** a search is no longer exact for records with current timestamps. It can start a few seconds early, as the manual says.
-The test of this fix showed what that means for a read that also ends by a search: its end lay 1 to 2 s of records too low. Exactness needs each row's time of writing, which files do not keep, so that is open.
-
-**Test:** `ConsumerTest.givesBackThePartsOfRecordsAndFindsThemByWhenTheyWereWritten`. It used to require the skipping.
+**Tests:** `SearchByTimeTest.stopsAtABacklog`, and `ConsumerTest.givesBackThePartsOfRecordsAndFindsThemByWhenTheyWereWritten`, which used to require the skipping. No test covers the bound on memory.

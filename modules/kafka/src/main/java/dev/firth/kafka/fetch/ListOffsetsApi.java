@@ -1,7 +1,5 @@
 package dev.firth.kafka.fetch;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.firth.cluster.follow.BucketReader;
 import dev.firth.kafka.metadata.TopicErrors;
 import dev.firth.kafka.net.Api;
@@ -14,7 +12,6 @@ import dev.firth.server.NodeServices;
 import dev.firth.server.auth.Caller;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableName;
-import dev.firth.wire.TableRef;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -31,7 +28,7 @@ public final class ListOffsetsApi {
   /** Within the request timeout of 5 s that clients are advised to set. */
   private static final long ANSWER_MS = 4_000;
 
-  private record Position(long offset, long timestampMs) {
+  record Position(long offset, long timestampMs) {
     static final Position NONE = at(-1);
 
     static Position at(long offset) {
@@ -42,11 +39,13 @@ public final class ListOffsetsApi {
   private final Loop loop;
   private final Node node;
   private final BucketReader reader;
+  private final TimeSearch search;
 
   public ListOffsetsApi(NodeServices services) {
     loop = services.loop();
     node = services.node();
     reader = node.reader();
+    search = new TimeSearch(loop, reader);
   }
 
   public Api<?> api() {
@@ -81,23 +80,19 @@ public final class ListOffsetsApi {
       CompletableFuture<StreamTable> table, ListOffsetsPartition asked) {
     var answer = new ListOffsetsPartitionResponse().setPartitionIndex(asked.partitionIndex());
     var position =
-        table.thenCompose(found -> find(found.ref(), asked.partitionIndex(), asked.timestamp()));
+        table.thenCompose(found -> find(found, asked.partitionIndex(), asked.timestamp()));
     return Futures.within(loop, ANSWER_MS, "Finding an offset", position)
         .thenApply(found -> answer.setOffset(found.offset()).setTimestamp(found.timestampMs()))
         .exceptionally(
             error -> answer.setErrorCode(TopicErrors.of(error, ReadErrors.RETRY).code()));
   }
 
-  private CompletableFuture<Position> find(TableRef table, int bucket, long timeMs) {
+  private CompletableFuture<Position> find(StreamTable table, int bucket, long timeMs) {
     if (timeMs == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
-      return reader.earliest(table, bucket).thenApply(Position::at);
+      return reader.earliest(table.ref(), bucket).thenApply(Position::at);
     } else if (timeMs == ListOffsetsRequest.LATEST_TIMESTAMP) {
-      return reader.latest(table, bucket).thenApply(Position::at);
+      return reader.latest(table.ref(), bucket).thenApply(Position::at);
     }
-    // Records' own timestamps play no part. Those of a robot's backlog are old.
-    return Futures.both(
-        reader.offsetAt(table, bucket, timeMs),
-        reader.latest(table, bucket),
-        (from, end) -> completedFuture(from < end ? new Position(from, timeMs) : Position.NONE));
+    return search.find(table, bucket, timeMs, loop.nowMs() + ANSWER_MS);
   }
 }

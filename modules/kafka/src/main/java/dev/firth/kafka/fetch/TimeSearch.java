@@ -1,0 +1,111 @@
+package dev.firth.kafka.fetch;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.firth.cluster.follow.BucketReader;
+import dev.firth.kafka.fetch.ListOffsetsApi.Position;
+import dev.firth.rows.LoggedRows;
+import dev.firth.rows.format.RowBytes;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
+import dev.firth.runtime.Loop;
+import dev.firth.runtime.Timing;
+import dev.firth.tables.BucketPage;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds a partition's offset at a time. Rows keep no time of writing, so their files give an offset
+ * that is a little early. From there, it passes over the records that are stamped just before the
+ * time. Used on the loop.
+ */
+final class TimeSearch {
+  /**
+   * No row waits longer for its file. A record that is stamped earlier is of a backlog, and may
+   * have been written after the time.
+   */
+  private static final long JUST_BEFORE_MS = Timing.VISIBLE_MS;
+
+  private static final int PAGE_BYTES = 256 << 10;
+  private static final int PAGES_AT_ONCE = 64;
+
+  private record Search(StreamTable table, int bucket, long timeMs, long end, long untilMs) {}
+
+  /** What one page had, and where the next begins. */
+  private record Step(Optional<Position> found, long next) {}
+
+  private final Loop loop;
+  private final BucketReader reader;
+  private final Gate pages = new Gate(PAGES_AT_ONCE);
+  private int underWay;
+
+  TimeSearch(Loop loop, BucketReader reader) {
+    this.loop = loop;
+    this.reader = reader;
+  }
+
+  /** It reads no more after {@code untilMs}, and fails. */
+  CompletableFuture<Position> find(StreamTable table, int bucket, long timeMs, long untilMs) {
+    return Futures.both(
+        reader.offsetAt(table.ref(), bucket, timeMs),
+        reader.latest(table.ref(), bucket),
+        (from, end) -> search(new Search(table, bucket, timeMs, end, untilMs), from));
+  }
+
+  private CompletableFuture<Position> search(Search search, long from) {
+    if (from >= search.end()) {
+      return completedFuture(Position.NONE);
+    } else if (!search.table().layout().rules().producersChooseBuckets()) {
+      // Such a table's records have no timestamps.
+      return completedFuture(new Position(from, search.timeMs()));
+    } else if (underWay >= BucketReader.MAX_CALLS) {
+      return overloaded();
+    }
+    underWay++;
+    return pages
+        .run(1, () -> loop.nowMs() < search.untilMs() ? step(search, from) : overloaded())
+        .whenComplete((_, _) -> underWay--)
+        .thenCompose(
+            step ->
+                step.found()
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> search(search, step.next())));
+  }
+
+  private CompletableFuture<Step> step(Search search, long from) {
+    return reader
+        .read(
+            search.table().ref(),
+            search.bucket(),
+            from,
+            PAGE_BYTES,
+            search.untilMs() - loop.nowMs())
+        .thenCompose(page -> loop.serve(() -> new Step(first(page, search.timeMs()), page.next())));
+  }
+
+  private static Optional<Position> first(BucketPage page, long timeMs) {
+    RecordColumns columns = new RecordColumns(page.table());
+    for (LoggedRows run : page.rows()) {
+      ByteBuffer rows = RowBytes.littleEndian(run.bytes());
+      int at = rows.position();
+      for (int row = 0; row < run.rowCount(); row++) {
+        long ownMs = columns.timestampMs(rows, at);
+        if (ownMs >= timeMs || ownMs < Math.max(0, timeMs - JUST_BEFORE_MS)) {
+          return Optional.of(new Position(run.offset() + row, Math.max(ownMs, timeMs)));
+        }
+        at = RowBytes.skip(columns.row, rows, at);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static <T> CompletableFuture<T> overloaded() {
+    return failedFuture(
+        new FirthException(ErrorCode.OVERLOADED, "This node has too many searches by time"));
+  }
+}
