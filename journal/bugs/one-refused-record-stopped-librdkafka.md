@@ -8,6 +8,6 @@
 
 **Cause:** in the first two cases Firth chose that error for a batch that may repeat a stored record. In the third, the new table expected the sequence number 0.
 
-**Fix:** see [the decision](../decisions/renumbered-records.md). The first case now fails one batch, the second stores it, and in the third the producer goes on where it was.
+**Fix:** see [the decision](../decisions/renumbered-records.md). The first two cases now fail one batch, and in the third the producer goes on where it was. The second was stored at first, but that [could double a record](librdkafka-ignored-an-acknowledgement.md).
 
 **Tests:** `test_kafka_renumbering.py`, whose first test used to require the stop, and `ProduceTest`'s `anAcknowledgedRecordMayComeAgainUnlessItsAnswerMayHaveBeenIgnored` and `anUnknownProducerStartsAnywhereOnceNoEarlierBatchCanFollow`.

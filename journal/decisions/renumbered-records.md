@@ -18,14 +18,17 @@ In 0.4.0 a match stopped librdkafka for good, and Java's producer was not checke
 The node tells the owner which batch this connection last acknowledged. If that is the producer's latest, an equal record is a new one.
 
 That alone would be wrong for librdkafka with `socket.max.fails=0`, which keeps a connection after a timeout and ignores its late answers. It would double records that 0.4.0 caught.
-So an acknowledgement counts only if this connection also refused a batch in that epoch, which explains the new epoch without a timeout, and only for a batch of one record.
-My first version lacked that last condition, and doubled 397 records in the run below. A request times out with its first record, and its other records come back.
-It also counts if the new batch has two equal records. Otherwise a producer of equal records would be refused in every epoch, and each refusal would begin the next.
+So an acknowledgement counts only if the client calls itself `apache-kafka-java`. That producer always closes such a connection.
 
-Two cases remain, and the bytes on the wire cannot tell either from its opposite:
+Two earlier versions tried to trust librdkafka too:
 
-- A new record that equals a recent one to the millisecond gets the error, unless one of those signs holds.
-- With `socket.max.fails` other than 1, a record can be doubled if its request passes `socket.timeout.ms` while another is refused, or times out in a batch of equal records. librdkafka's manual advises against that setting, and so does ours.
+| An acknowledgement counted | Verdict |
+|---|---|
+| If the connection had also refused a batch in that epoch | It doubled 397 records in the run below. A request times out with its first record, and its other records come back. |
+| The same for a batch of one record, or if the new batch had two equal records | It doubled none in that run, but [still could](../bugs/librdkafka-ignored-an-acknowledgement.md). A double is worse than an error. |
+
+So a new record that equals a recent one to the millisecond gets the error, in Java only after a lost connection. The bytes on the wire cannot tell it from a repeat.
+A librdkafka producer that goes on sending that record with a fixed timestamp gets the error each time. `ProduceTest.aNewRecordOfLibrdkafkaIsStoredThoughItEqualsARecentOne` is expected to fail.
 
 ## With real clients
 
@@ -42,7 +45,7 @@ A relay swallowed the answers to Produce for 0.1 to 4 s, every few seconds for a
 | Java, a timeout of 3 s | 8,536 | 0 | 0 | 0 |
 | Java, both | 9,176 | 0 | 0 | 0 |
 
-That is one run of each version. No acknowledged record was lost, and no producer stopped. Java's producer never met the race here.
+That is one run of each of the two earlier versions. No acknowledged record was lost, and no producer stopped. Java's producer never met the race here.
 
 ## A producer that a bucket does not know may start anywhere
 

@@ -76,7 +76,10 @@ final class Apis {
         0,
         4,
         ApiVersionsRequestData.class,
-        (_, _) -> completedFuture(list().setErrorCode(error.code())));
+        (request, call) -> {
+          call.session().noteClientSoftware(request.clientSoftwareName());
+          return completedFuture(list().setErrorCode(error.code()));
+        });
   }
 
   private ApiVersionsResponseData list() {

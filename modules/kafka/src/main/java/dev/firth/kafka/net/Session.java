@@ -22,6 +22,7 @@ public final class Session {
   private final Runnable resumed;
   private final Map<Class<?>, Object> states = new ConcurrentHashMap<>();
   private final AtomicInteger pauses = new AtomicInteger();
+  private volatile boolean heedsAnswers;
 
   Session(Channel channel, Runnable resumed) {
     this.channel = channel;
@@ -48,6 +49,18 @@ public final class Session {
     return channel.remoteAddress() instanceof InetSocketAddress address
         ? address.getHostString()
         : "";
+  }
+
+  /**
+   * Whether the client is known to close a connection whose answers are late. Java's does, but
+   * librdkafka can be set to keep it and ignore them.
+   */
+  public boolean heedsAnswers() {
+    return heedsAnswers;
+  }
+
+  void noteClientSoftware(String name) {
+    heedsAnswers = name.equals("apache-kafka-java");
   }
 
   /** What a handler keeps for this connection: one object of each class, made on first use. */

@@ -32,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +42,6 @@ final class BatchConverter {
 
   /** An ID may grow by so many digits when its owner unwraps its number. */
   private static final String SPARE_DIGITS = "0".repeat(19);
-
-  /** Bounds the work of looking for equal records in a batch. */
-  private static final int COMPARED_RECORDS = 10_000;
 
   /** A batch as its owner is to get it. */
   record Converted(Write write, long digest, ProducerBatch batch) {
@@ -61,15 +57,10 @@ final class BatchConverter {
   private final int partition;
   private final Batch batch;
   private final String id;
-  private final EarlierBatches.Heard heard;
+  private final long heard;
 
   BatchConverter(
-      Intake intake,
-      Call call,
-      TableName table,
-      int partition,
-      Batch batch,
-      EarlierBatches.Heard heard) {
+      Intake intake, Call call, TableName table, int partition, Batch batch, long heard) {
 
     this.intake = intake;
     this.call = call;
@@ -167,18 +158,7 @@ final class BatchConverter {
       throw new FirthException(
           ErrorCode.TOO_LARGE, "A batch may hold at most " + Limits.WRITE_BYTES + " bytes");
     }
-    return new Converted(
-        write,
-        records.digest(),
-        new ProducerBatch(
-            records.hash(), heard.isSure() || hasRepeats(hashes) ? heard.through() : 0, hashes));
-  }
-
-  /** A producer that sends equal records would be refused in every epoch, and so begin the next. */
-  private static boolean hasRepeats(ByteBuffer hashes) {
-    long[] first = new long[Math.min(hashes.remaining() / Long.BYTES, COMPARED_RECORDS)];
-    hashes.asLongBuffer().get(first);
-    return LongStream.of(first).distinct().count() < first.length;
+    return new Converted(write, records.digest(), new ProducerBatch(records.hash(), heard, hashes));
   }
 
   private CompletableFuture<Converted> addColumns(Records records, Target target, Sent sent) {

@@ -3,7 +3,6 @@ package dev.firth.kafka.produce;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.wire.ProducerIds;
-import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,52 +17,31 @@ final class EarlierBatches {
   /** Sequence numbers wrap at 2^31, so a longer step forward is a step back. */
   private static final int LONGEST_STEP = 1 << 30;
 
-  /**
-   * How far the producer has been answered, as a {@linkplain ProducerIds number} or 0.
-   *
-   * @param isSure false if it may have given up waiting for those answers
-   */
-  record Heard(long through, boolean isSure) {}
-
-  private record Acknowledged(long producerId, long through, int count) {}
-
-  /** The epochs in which the connection has refused a batch of any partition for good. */
-  private final BitSet refusedEpochs;
+  private record Acknowledged(long producerId, long through) {}
 
   private @Nullable Acknowledged acknowledged;
   private Batch.@Nullable Start last;
   private int lastCount;
   private CompletableFuture<Boolean> knownThroughLast = completedFuture(false);
 
-  EarlierBatches(BitSet refusedEpochs) {
-    this.refusedEpochs = refusedEpochs;
-  }
-
   /**
-   * Ask this before noting the batch. Clients close a connection whose answers are late, but
-   * librdkafka can be set to keep it and ignore them. So the acknowledgements of an ended epoch are
-   * sure only if a refusal explains its end. Even then, a batch of several records may have timed
-   * out with its first one, and the others come back.
+   * How far the producer has heard its answers, as a {@linkplain ProducerIds number} or 0. Ask this
+   * before noting the batch.
+   *
+   * @param heedsAnswers whether the client takes in every answer on a connection that it keeps
    */
-  Heard heardBefore(Batch.Start batch) {
+  long heardBefore(Batch.Start batch, boolean heedsAnswers) {
     if (batch.sequence() != 0) {
-      return new Heard(
-          goesBack(batch) ? ProducerIds.number(batch.epoch(), batch.sequence()) : 0, true);
-    } else if (acknowledged == null || acknowledged.producerId() != batch.producerId()) {
-      return new Heard(0, true);
+      return goesBack(batch) ? ProducerIds.number(batch.epoch(), batch.sequence()) : 0;
     }
-    long through = acknowledged.through();
-    return new Heard(
-        through, acknowledged.count() == 1 && refusedEpochs.get(ProducerIds.epoch(through)));
+    return heedsAnswers && acknowledged != null && acknowledged.producerId() == batch.producerId()
+        ? acknowledged.through()
+        : 0;
   }
 
   void acknowledge(Batch.Start batch, int count) {
     long through = ProducerIds.number(batch.epoch(), (long) batch.sequence() + count);
-    acknowledged = new Acknowledged(batch.producerId(), through, count);
-  }
-
-  void refuse(Batch.Start batch) {
-    refusedEpochs.set(batch.epoch());
+    acknowledged = new Acknowledged(batch.producerId(), through);
   }
 
   /** A producer that goes back begins with its first unanswered batch. */

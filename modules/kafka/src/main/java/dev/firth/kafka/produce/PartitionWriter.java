@@ -40,7 +40,7 @@ final class PartitionWriter {
   private final TableName table;
   private final int partition;
   private final Allowance allowance;
-  private final EarlierBatches earlier;
+  private final EarlierBatches earlier = new EarlierBatches();
 
   /** Completes once the latest batch has been submitted or refused. */
   private CompletableFuture<?> turn = Futures.done();
@@ -58,18 +58,12 @@ final class PartitionWriter {
   private int buckets;
 
   PartitionWriter(
-      Intake intake,
-      Redirects redirects,
-      Session session,
-      TableName table,
-      int partition,
-      EarlierBatches earlier) {
+      Intake intake, Redirects redirects, Session session, TableName table, int partition) {
     this.intake = intake;
     this.redirects = redirects;
     this.session = session;
     this.table = table;
     this.partition = partition;
-    this.earlier = earlier;
     allowance = new Allowance(intake, session.executor());
     allowance.begin(table, "");
   }
@@ -86,7 +80,7 @@ final class PartitionWriter {
     CompletableFuture<Long> previous = lastAnswer.isDone() ? completedFuture(0L) : lastAnswer;
     CompletableFuture<Long> answer = new CompletableFuture<>();
     lastAnswer = answer;
-    EarlierBatches.Heard heard = earlier.heardBefore(batch.start());
+    long heard = earlier.heardBefore(batch.start(), call.session().heedsAnswers());
     Consumer<Throwable> fail = failing(batch, answer);
     // The client will send the earlier batch again, and this one must not overtake it.
     Futures.on(
@@ -140,14 +134,7 @@ final class PartitionWriter {
             batch.start(),
             batch.count(),
             answer.handle((_, error) -> error == null || !isRetriable(error)));
-    Futures.on(
-        answer,
-        _ -> earlier.acknowledge(batch.start(), batch.count()),
-        error -> {
-          if (!isRetriable(error) && !is(error, ErrorCode.RENUMBERED)) {
-            earlier.refuse(batch.start());
-          }
-        });
+    Futures.on(answer, _ -> earlier.acknowledge(batch.start(), batch.count()), _ -> {});
     return error ->
         Futures.on(
             isRetriable(error) ? completedFuture(true) : mayRefuse,
@@ -174,7 +161,7 @@ final class PartitionWriter {
 
   private CompletableFuture<Void> take(
       Batch batch,
-      EarlierBatches.Heard heard,
+      long heard,
       Call call,
       long arrivedMs,
       CompletableFuture<Long> answer,

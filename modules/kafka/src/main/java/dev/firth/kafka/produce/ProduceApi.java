@@ -20,7 +20,6 @@ import dev.firth.wire.Timeouts;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -59,7 +58,6 @@ public final class ProduceApi {
   /** What a connection keeps. */
   private static final class OfConnection {
     final Map<Partition, PartitionWriter> writers = new HashMap<>();
-    final BitSet refusedEpochs = new BitSet(0);
     final Set<ErrorCode> warned = EnumSet.noneOf(ErrorCode.class);
   }
 
@@ -165,14 +163,7 @@ public final class ProduceApi {
             .writers
             .computeIfAbsent(
                 new Partition(topic, data.index()),
-                _ ->
-                    new PartitionWriter(
-                        intake,
-                        redirects,
-                        session,
-                        table,
-                        data.index(),
-                        new EarlierBatches(state.refusedEpochs)))
+                _ -> new PartitionWriter(intake, redirects, session, table, data.index()))
             .append(batch, call);
       } catch (FirthException refusal) {
         return CompletableFuture.failedFuture(refusal);

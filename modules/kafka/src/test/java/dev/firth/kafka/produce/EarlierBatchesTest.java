@@ -3,7 +3,6 @@ package dev.firth.kafka.produce;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +11,7 @@ class EarlierBatchesTest {
   private static final CompletableFuture<Boolean> ANSWERED = completedFuture(true);
   private static final CompletableFuture<Boolean> TOLD_TO_RETRY = completedFuture(false);
 
-  private final EarlierBatches earlier = new EarlierBatches(new BitSet());
+  private final EarlierBatches earlier = new EarlierBatches();
 
   @Test
   void aSlowSuccessDoesNotHideTheRetryBehindIt() {

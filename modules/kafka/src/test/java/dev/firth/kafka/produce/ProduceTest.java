@@ -25,6 +25,7 @@ import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -33,11 +34,15 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches that are built by hand, as stock clients send them only after failures. */
 @Timeout(120)
@@ -125,27 +130,45 @@ class ProduceTest {
     return new Records(batch, batch.body()).digest();
   }
 
+  @ParameterizedTest
+  @CsvSource({"apache-kafka-java,NONE", "librdkafka,UNKNOWN_SERVER_ERROR"})
+  void anAcknowledgedRecordMayComeAgainUnlessItsAnswerMayHaveBeenIgnored(
+      String software, Errors expected) throws Exception {
+    assertThat(answersToEqualRecords(software)).containsExactly(expected, expected, expected);
+  }
+
   @Test
-  void anAcknowledgedRecordMayComeAgainUnlessItsAnswerMayHaveBeenIgnored() throws Exception {
+  @ExpectedToFail(
+      value = "A new record has the same bytes as one whose answer librdkafka has ignored",
+      withExceptions = AssertionError.class)
+  void aNewRecordOfLibrdkafkaIsStoredThoughItEqualsARecentOne() throws Exception {
+    assertThat(answersToEqualRecords("librdkafka")).containsOnly(Errors.NONE);
+  }
+
+  /** Each answer is to an epoch's first batch, which has a record that was just acknowledged. */
+  private static List<Errors> answersToEqualRecords(String software) throws Exception {
     try (KafkaCluster single = new KafkaCluster(1);
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), single.kafkaPort(0))) {
       String topic = "test.equal";
       single.createTable(topic, "n int", BY_PRODUCER);
-      assertThat(send(socket, topic, batch(0, 0, "{}")).baseOffset()).isEqualTo(0);
+      var hello =
+          new ApiVersionsRequestData()
+              .setClientSoftwareName(software)
+              .setClientSoftwareVersion("1");
+      var _ = Probes.ask(socket, new ApiVersionsRequest(hello, (short) 3));
+
+      assertThat(send(socket, topic, batch(0, 0, "{}")).errorCode()).isZero();
       assertThat(send(socket, topic, batch(0, 1, "no JSON")).errorMessage()).contains("JSON");
-      assertThat(send(socket, topic, batch(1, 0, "{}")).baseOffset()).isEqualTo(1);
-
-      // No refusal explains these epochs, so the producer may have timed out.
-      assertThat(send(socket, topic, batch(2, 0, "{}")).errorMessage()).contains("may be stored");
-      assertThat(send(socket, topic, batch(3, 0, "{}")).errorMessage()).contains("may be stored");
-
-      assertThat(send(socket, topic, batch(4, 0, "{}", "{}")).baseOffset()).isEqualTo(2);
+      var afterRefusal = send(socket, topic, batch(1, 0, "{}"));
 
       // A request times out with its first record, and the others come back.
-      assertThat(send(socket, topic, batch(4, 2, numbered(0, 2))).baseOffset()).isEqualTo(4);
-      assertThat(send(socket, topic, batch(4, 4, "no JSON")).errorMessage()).contains("JSON");
-      assertThat(send(socket, topic, batch(5, 0, numbered(1, 2))).errorMessage())
-          .contains("may be stored");
+      assertThat(send(socket, topic, batch(2, 0, "{ }", "{ }", "{ }")).errorCode()).isZero();
+      var allEqual = send(socket, topic, batch(3, 0, "{ }", "{ }"));
+      assertThat(send(socket, topic, batch(4, 0, numbered(0, 2))).errorCode()).isZero();
+      var rest = send(socket, topic, batch(5, 0, numbered(1, 2)));
+      return Stream.of(afterRefusal, allEqual, rest)
+          .map(answer -> Errors.forCode(answer.errorCode()))
+          .toList();
     }
   }
 
