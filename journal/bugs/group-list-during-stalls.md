@@ -11,4 +11,24 @@ I made the same calls with single tries, on three nodes with a busy machine. The
 
 The errors were timeouts, lost connections and one `NOT_COORDINATOR`. They are right answers during a pause, so the test keeps its retries.
 
-**Still open:** the two silent misses. By reading, each broker lists a share of the groups by its own list of well nodes, so a share is lost while brokers or the client disagree on that list. Having every broker list all groups was not tried. No test shows this yet.
+**Cause** of the silent misses: a client asks every broker and adds the answers up. Each broker lists a share of the groups by its own list of well nodes, so a share is lost while brokers or the client differ on that list.
+
+**Fix:** before it answers, a broker asks the others which brokers they have named to clients throughout the last 5 s. Unless each has named all of its own, it answers `COORDINATOR_LOAD_IN_PROGRESS`. Java's client then tries again, and librdkafka reports the error.
+
+| Option, not built | Why not |
+|---|---|
+| Every broker lists all groups | librdkafka does not remove repeats, so it would always show each group once for each node. |
+| Share by rendezvous hashing | It loses fewer groups in a disagreement, but still some. |
+
+librdkafka's clients listed 12 groups for 50 s, while one of three nodes was paused for 1 to 4 s, 6 s apart. That is one run each, and the script is not in this repository.
+
+| Code | Right | With an error | Without a group, and no error | With a group twice |
+|---|---|---|---|---|
+| Before | 1,204 | 12 | 5 | 3 |
+| After | 349 | 790 | 0 | 0 |
+
+**Cost:** lists fail far more often while nodes stall, as the table shows. Each broker also makes one call to each other for a list.
+
+**Still open:** librdkafka keeps its list of brokers for minutes, and a request does not say which it asks. A client that has not heard of a node that came over 5 s ago misses that node's share.
+
+**Tests:** `GroupListTest`, whose `aClientWithAnOldListOfBrokersGetsAllGroups` is expected to fail.

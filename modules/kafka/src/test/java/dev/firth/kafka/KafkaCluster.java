@@ -85,6 +85,10 @@ public final class KafkaCluster implements AutoCloseable {
     }
   }
 
+  public void addNode() throws IOException {
+    start(servers.size(), 1_000);
+  }
+
   public NodeServer server(int node) {
     return servers.get(node);
   }

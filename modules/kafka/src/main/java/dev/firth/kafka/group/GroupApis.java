@@ -48,7 +48,7 @@ public final class GroupApis {
     Storage storage = services.node().storage().at(Priority.READER);
     ClusterView cluster = new NodeView(services.node());
     groups = new Groups(loop, storage, cluster);
-    list = new GroupList(loop, storage, this::lists);
+    list = new GroupList(loop, storage, brokers);
     forwarding = new Forwarding(loop, services.peers(), cluster, groups);
     process = loop.nonce();
   }
@@ -140,10 +140,5 @@ public final class GroupApis {
             process + "/" + call.session().number(),
             ++requests,
             loop.nowMs() - call.session().ageMs()));
-  }
-
-  private boolean lists(String group) {
-    List<Broker> all = brokers.all();
-    return all.get(Math.floorMod(group.hashCode(), all.size())).equals(brokers.self());
   }
 }

@@ -2,6 +2,8 @@ package dev.firth.kafka.group;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.firth.kafka.metadata.Broker;
+import dev.firth.kafka.metadata.Brokers;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
@@ -12,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
@@ -29,14 +30,14 @@ final class GroupList {
 
   private final Loop loop;
   private final Storage storage;
-  private final Predicate<String> share;
+  private final Brokers brokers;
   private final SharedReads<String, List<Summary>> reads = new SharedReads<>(this::readAll);
   private Map<String, Summary> known = Map.of();
 
-  GroupList(Loop loop, Storage storage, Predicate<String> share) {
+  GroupList(Loop loop, Storage storage, Brokers brokers) {
     this.loop = loop;
     this.storage = storage;
-    this.share = share;
+    this.brokers = brokers;
   }
 
   CompletableFuture<ListGroupsResponseData> list(Sender sender, ListGroupsRequestData request) {
@@ -68,10 +69,15 @@ final class GroupList {
     Gate loads = new Gate(GroupLimits.LOADS_AT_ONCE);
     return storage
         .list(prefix)
-        .thenApply(
-            all ->
+        .thenCombine(
+            brokers.agreed(),
+            (all, sharers) ->
                 all.stream()
-                    .filter(object -> GroupRecord.groupOf(object.key()).filter(share).isPresent())
+                    .filter(
+                        object ->
+                            GroupRecord.groupOf(object.key())
+                                .filter(id -> isOwn(id, sharers))
+                                .isPresent())
                     .toList())
         .thenCompose(own -> Futures.map(own, object -> summarize(object, loads)))
         .thenApply(
@@ -82,6 +88,10 @@ final class GroupList {
                           Collectors.toMap(s -> s.listed().groupId(), s -> s, (first, _) -> first));
               return summaries;
             });
+  }
+
+  private boolean isOwn(String group, List<Broker> sharers) {
+    return sharers.get(Math.floorMod(group.hashCode(), sharers.size())).equals(brokers.self());
   }
 
   private CompletableFuture<Summary> summarize(Listed object, Gate loads) {

@@ -1,28 +1,46 @@
 package dev.firth.kafka.metadata;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Member;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.Timing;
 import dev.firth.server.NodeServices;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.Errors;
 
 /** The nodes that seem well and have a Kafka port. Used on the loop, but for {@link #self}. */
 public final class Brokers {
+  /** For so long, a client is taken to act on a list of brokers that it was given. */
+  public static final long SETTLING_MS = 5_000;
+
   private static final long FRESH_MS = 100;
+  private static final String READ_SETTLED = "kafka-brokers";
+
+  /** The IDs that have been in all of a node's recent lists. */
+  private record Settled(List<Integer> ids) {}
 
   private final NodeServices services;
   private final Broker self;
   private Map<String, Broker> byUrl = Map.of();
   private List<Broker> all = List.of();
+
+  /** By ID, until when a list that lacked the broker was in use. */
+  private final Map<Integer, Long> lackedUntilMs = new HashMap<>();
+
   private long staleAtMs = Long.MIN_VALUE;
 
   public Brokers(NodeServices services) {
     this.services = services;
     self = Broker.at(requireNonNull(services.settings().node().kafka()));
+    services.peers().serve(READ_SETTLED, _ -> completedFuture(Json.write(settled())));
   }
 
   public Broker self() {
@@ -41,12 +59,50 @@ public final class Brokers {
     return Optional.ofNullable(byUrl.get(nodeUrl));
   }
 
+  /**
+   * As {@link #all}, but fails unless each of them has been naming them all to its clients. Nodes
+   * differ for a while on which are well.
+   */
+  public CompletableFuture<List<Broker>> agreed() {
+    List<Broker> own = all();
+    if (own.equals(List.of(self))) {
+      return completedFuture(own);
+    }
+    List<Integer> ids = own.stream().map(Broker::id).toList();
+    return Futures.map(List.copyOf(byUrl.keySet()), this::settledAt)
+        .thenApply(
+            answers -> {
+              if (answers.stream().allMatch(answer -> answer.ids().containsAll(ids))) {
+                return own;
+              }
+              throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+            });
+  }
+
+  private CompletableFuture<Settled> settledAt(String url) {
+    return self.equals(byUrl.get(url))
+        ? completedFuture(settled())
+        : services
+            .peers()
+            .call(url, READ_SETTLED, new byte[0], Timing.PROBE_TIMEOUT_MS)
+            .thenApply(bytes -> Json.read(bytes, Settled.class));
+  }
+
+  private Settled settled() {
+    refresh();
+    long sinceMs = services.loop().nowMs() - SETTLING_MS;
+    return new Settled(
+        lackedUntilMs.entrySet().stream()
+            .filter(lacked -> lacked.getValue() <= sinceMs)
+            .map(Map.Entry::getKey)
+            .toList());
+  }
+
   /** If two addresses hash to one ID, the second is left out. Others then forward to its node. */
   private void refresh() {
     if (services.loop().nowMs() < staleAtMs) {
       return;
     }
-    staleAtMs = services.loop().nowMs() + FRESH_MS;
     Map<Integer, Broker> byId = new TreeMap<>();
     byUrl = new HashMap<>();
     for (Member member : services.node().healthy()) {
@@ -58,5 +114,8 @@ public final class Brokers {
       }
     }
     all = List.copyOf(byId.values());
+    lackedUntilMs.keySet().retainAll(byId.keySet());
+    byId.keySet().forEach(id -> lackedUntilMs.putIfAbsent(id, staleAtMs));
+    staleAtMs = services.loop().nowMs() + FRESH_MS;
   }
 }
