@@ -9,8 +9,8 @@
 
 **Cause:** both tables had the same offsets, and a client sends nothing that tells them apart. The coordinator guessed, by evicting members when a lookup found a new UUID.
 
-**Fix:** [the new table starts above the old one's offsets](../decisions/offsets-of-a-reused-name.md), where the options and the cost are. A fetch or a commit of an old offset gets `OFFSET_OUT_OF_RANGE`. The eviction is gone.
+**Fix:** [the new table starts above the old one's offsets](../decisions/offsets-of-a-reused-name.md), where the options and the cost are. A fetch of an old offset gets `OFFSET_OUT_OF_RANGE`, and [a commit fails](commit-of-an-old-offset-threw.md). The eviction is gone.
 
-**Still open:** under the `consumer` protocol, a member that never commits got all 300 new rows twice in one of two runs. By reading, it had reset and read them before its coordinator gave it the new topic's ID, and then began again. No row was skipped. No test shows this yet.
+That left [one way to get rows twice](member-read-a-new-table-twice.md).
 
 **Tests:** `ReusedNameTest` has Java's clients, and `test_members_read_all_of_a_table_that_is_made_again` has librdkafka, each under both protocols. `CommittedOffsetsTest.aTableThatIsMadeAgainTakesNoOffsetOfTheOldOne` covers commits.

@@ -169,6 +169,20 @@ final class ConsumerMember {
     return gained;
   }
 
+  /**
+   * Gives it the same partitions of a dropped table's successor. Clients fetch by name, so it may
+   * be reading them already, and would begin again if one assignment lacked them.
+   */
+  void inherit(UUID dropped, Topic successor) {
+    for (Set<Partition> partitions : List.of(target, assigned)) {
+      partitions.addAll(
+          partitions.stream()
+              .filter(old -> old.table().equals(dropped) && successor.has(old.index()))
+              .map(old -> new Partition(successor.uuid(), old.index()))
+              .toList());
+    }
+  }
+
   boolean settledAt(int groupEpoch) {
     return epoch == groupEpoch && assigned.size() == target.size();
   }

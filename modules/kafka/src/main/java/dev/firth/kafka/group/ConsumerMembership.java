@@ -151,7 +151,11 @@ final class ConsumerMembership implements Membership {
     member.subscription = wanted;
     for (Topic topic : topics == null ? List.<Topic>of() : topics.values()) {
       Shape shape = new Shape(topic.uuid(), topic.partitions());
-      changed |= !shape.equals(shapes.put(topic.name(), shape));
+      Shape old = shapes.put(topic.name(), shape);
+      changed |= !shape.equals(old);
+      if (old != null && !old.uuid().equals(topic.uuid())) {
+        members.values().forEach(each -> each.inherit(old.uuid(), topic));
+      }
     }
     if (changed) {
       beginEpoch();

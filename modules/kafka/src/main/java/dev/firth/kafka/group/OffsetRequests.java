@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -76,7 +77,7 @@ final class OffsetRequests {
                     group
                         .offsets()
                         .commit(
-                            require(sender, found, asked.name(), index, committed.offset()),
+                            require(group, sender, found, asked.name(), index, committed.offset()),
                             index,
                             committed));
         results
@@ -223,12 +224,27 @@ final class OffsetRequests {
     return answer;
   }
 
+  /** A member is told that it has lost its partitions, as that is what programs handle. */
+  private static Errors oldOffsetError(Membership members) {
+    if (members.isEmpty()) {
+      return Errors.OFFSET_OUT_OF_RANGE;
+    }
+    return members.type() == GroupType.CLASSIC
+        ? Errors.ILLEGAL_GENERATION
+        : Errors.UNKNOWN_MEMBER_ID;
+  }
+
   private static Topic require(
-      Sender sender, Map<String, Topic> found, String name, int partition, long offset) {
+      Group group,
+      Sender sender,
+      Map<String, Topic> found,
+      String name,
+      int partition,
+      long offset) {
     if (found.get(name) instanceof Topic topic) {
       // This comes first, since clients retry a commit in an unknown partition for minutes.
       if (topic.isOfPredecessor(partition, offset)) {
-        throw Errors.OFFSET_OUT_OF_RANGE.exception();
+        throw oldOffsetError(group.members()).exception();
       } else if (topic.has(partition)) {
         return topic;
       }

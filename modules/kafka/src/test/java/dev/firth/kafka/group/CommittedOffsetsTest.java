@@ -240,13 +240,20 @@ class CommittedOffsetsTest extends GroupStories {
   }
 
   @Test
+  void aToolIsToldThatADroppedTablesOffsetIsOutOfRange() {
+    cluster.create(TABLE, 1, 5_000);
+    accept(commit(0, 5_000));
+    expect(Errors.OFFSET_OUT_OF_RANGE, commit(1, 7));
+  }
+
+  @Test
   void aTableThatIsMadeAgainTakesNoOffsetOfTheOldOne() {
     JoinGroupResponseData member = joinAlone();
     accept(commit(member, 0, 1_000));
     cluster.create(TABLE, 1, 5_000);
-    expect(Errors.OFFSET_OUT_OF_RANGE, commit(member, 2, 0));
-    expect(Errors.OFFSET_OUT_OF_RANGE, commit(member, 3, 7));
-    expect(Errors.OFFSET_OUT_OF_RANGE, commit(member, 0, 1_001));
+    expect(Errors.ILLEGAL_GENERATION, commit(member, 2, 0));
+    expect(Errors.ILLEGAL_GENERATION, commit(member, 3, 7));
+    expect(Errors.ILLEGAL_GENERATION, commit(member, 0, 1_001));
     assertThat(cluster.offsets(node, 0)).containsExactly(-1L);
     accept(commit(member, 0, 5_001));
     assertThat(cluster.offsets(node, 0)).containsExactly(5_001L);

@@ -94,8 +94,21 @@ class ConsumerProtocolTest extends GroupStories {
 
     cluster.create(TABLE, 4, 5_000);
 
-    expect(Errors.OFFSET_OUT_OF_RANGE, commit("a", 1, 0, 600));
+    expect(Errors.UNKNOWN_MEMBER_ID, commit("a", 1, 0, 600));
     assertThat(cluster.offsets(node, 0)).containsExactly(-1L);
+  }
+
+  /** A client forgets its position in a partition that one assignment lacks. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 8})
+  void aMemberKeepsItsPartitionsWhenTheTableIsMadeAgain(int partitions) {
+    given(full("a", 0), 1);
+    cluster.create(TABLE, partitions, 5_000);
+    loop.advance(11_000);
+
+    List<Integer> kept = given(beat("a", 1), 1);
+    assertThat(kept).isEqualTo(List.of(0, 1, 2, 3).subList(0, Math.min(4, partitions)));
+    assertThat(given(full("a", 1, kept.toArray(Integer[]::new)), 2)).hasSize(partitions);
   }
 
   @Test
