@@ -9,4 +9,4 @@ Looking tables up more often would only have narrowed the gap, and was not built
 
 **Cost:** none. A partition that moves to another member starts at its last commit, as in any rebalance.
 
-**Test:** `ConsumerProtocolTest.aMemberKeepsItsPartitionsWhenTheTableIsMadeAgain`.
+**Test:** `ConsumerProtocolTest.aMemberKeepsItsPartitionsWhenTheTableIsMadeAgain`. In three runs with stock clients, no member got a row twice.

@@ -46,6 +46,7 @@ A relay swallowed the answers to Produce for 0.1 to 4 s, every few seconds for a
 | Java, both | 9,176 | 0 | 0 | 0 |
 
 That is one run of each of the two earlier versions. No acknowledged record was lost, and no producer stopped. Java's producer never met the race here.
+In one run with the present rule, the same eight lost and doubled nothing, and only those of librdkafka with a timeout got "may be stored".
 
 ## A producer that a bucket does not know may start anywhere
 

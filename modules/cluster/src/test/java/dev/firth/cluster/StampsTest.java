@@ -12,6 +12,7 @@ import dev.firth.store.Storage;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StampsTest {
   private static final String OTHER = "00000000000000aa";
@@ -44,6 +45,19 @@ class StampsTest {
     assertThat(stamps.require(OTHER + "-1000")).isCompleted();
     assertThat(stamps.require(stamps.now())).isCompleted();
     assertThat(stamps.require(null)).isCompleted();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "All answers between two heartbeats have one stamp",
+      withExceptions = AssertionError.class)
+  void anAnswerJustAfterASnapshotOfARunningNodeIsOfAnUndonePast() {
+    Stamps running = new Stamps(storage, () -> new Stamps.Stamp(OTHER, 5));
+    store(NodeRecord.State.LIVE, 5);
+    String afterSnapshot = running.now();
+
+    store(NodeRecord.State.FROZEN, 6);
+    assertRefused(afterSnapshot, "gone back");
   }
 
   private void store(NodeRecord.State state, long counter) {
