@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pyarrow as pa
 import pytest
@@ -196,7 +197,7 @@ def test_a_key_keeps_its_order_through_a_doubling_that_an_earlier_release_made(
         write(cluster, table, "w:1", [{"robot": f"r{i}", "n": 1} for i in range(64)])
         cluster.read(table, 128)
         offsets = f"/api/tables/{table}/offsets?at=earliest"
-        listed = cluster.request("GET", offsets)[1]["buckets"]
+        listed = cluster.request("GET", offsets)[1] | {"stamp": mock.ANY}
 
         node = cluster.nodes[0]
         node.stop()
@@ -210,4 +211,4 @@ def test_a_key_keeps_its_order_through_a_doubling_that_an_earlier_release_made(
                 rows = [next(follower) for _ in range(128)]
             for robot in {row["robot"] for row in rows}:
                 assert [row["n"] for row in rows if row["robot"] == robot] == [0, 1]
-            assert cluster.request("GET", offsets)[1]["buckets"] == listed
+            assert cluster.request("GET", offsets)[1] == listed

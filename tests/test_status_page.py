@@ -175,6 +175,50 @@ def test_an_import_shows_how_far_it_got_and_why_it_stopped(
     short.must("POST", "/abort")
 
 
+def row_of(page: Browser, card: str, text: str) -> str:
+    shows(page, f"{card} tr", re.escape(text))
+    return next(row for row in page.texts(f"{card} tr") if text in row)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the part's number is shown")
+def test_a_missing_part_does_not_read_as_a_count(
+    cluster: DevCluster, table: str, page: Browser
+) -> None:
+    bulk = Bulk(cluster, table, 1, SCHEMA)
+    page.open(cluster.url)
+    shown = row_of(page, "#imports", table)
+    bulk.must("POST", "/abort")
+
+    assert "0 missing" not in shown.splitlines()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The card has no count of bad rows")
+def test_an_import_shows_the_rows_that_it_set_aside(
+    cluster: DevCluster, table: str, tmp_path: Path, page: Browser
+) -> None:
+    (tmp_path / "a.csv").write_text("n\n1\n" + "x\n" * 777)
+    cluster.firth("import", table, str(tmp_path), "--schema=n long", "--max-bad-rows=777")
+    page.open(cluster.url)
+
+    assert "777" in row_of(page, "#imports", table).split()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The list is cut before the filter")
+def test_the_filter_finds_refusals_behind_those_of_many_other_tables(
+    tmp_path: Path, page: Browser
+) -> None:
+    with dev_cluster(tmp_path, nodes=1) as cluster:
+        create(cluster, "test.first")
+        for name in ["test.first", *(f"test.missing{n}" for n in range(25))]:
+            write(cluster, name, {"colour": "red"})
+        page.open(cluster.url)
+        shows(page, "#nodes", "ready")
+        page.enter("#filter", "first")
+        await_refresh(page)
+
+        assert "refused" in row_of(page, "#tables", "test.first")
+
+
 def test_failures_are_plain_to_see_and_erase_nothing(tmp_path: Path, page: Browser) -> None:
     with dev_cluster(tmp_path, nodes=4) as cluster:
         create(cluster, "test.events")

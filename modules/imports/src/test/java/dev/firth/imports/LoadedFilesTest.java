@@ -1,5 +1,7 @@
 package dev.firth.imports;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.firth.imports.Jobs.json;
 import static dev.firth.imports.Jobs.refused;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -169,6 +171,44 @@ class LoadedFilesTest {
     upgraded.ask("PUT old/parts/0", Map.of("attempt", attempt, "files", List.of()));
 
     assertThat(upgraded.ask("POST old/commit").path("state").asText()).isEqualTo("committed");
+  }
+
+  @Test
+  @ExpectedToFail(value = "A file stays in the record when its import is rolled back", withExceptions = AssertionError.class)
+  void aFileWhoseRowsWereRolledBackIsNewAgain() {
+    jobs.create("");
+    jobs.load("monday", "'inputs': ['/a']", "mon");
+    JsonNode good = node.table("GET").at("/metadata/current-snapshot-id");
+    jobs.load("tuesday", "'inputs': ['/b']", "tue");
+    String rollback =
+        "{'requirements': [], 'updates': [{'action': 'set-snapshot-ref', 'ref-name': 'main', 'type': 'branch', 'snapshot-id': %s}]}";
+
+    node.catalog("POST", "/fleet/tables/history", json(rollback.formatted(good)));
+
+    assertThat(jobs.rows()).isOne();
+    assertThat(ask("'/a', '/b'").path("loaded")).hasToString("[0]");
+  }
+
+  @Test
+  @ExpectedToFail(value = "An object on a store is known only by its URI", withExceptions = AssertionError.class)
+  void anObjectThatWasMovedIsNotNew() {
+    String object = "{'uri': 's3://lake/%s/a', 'size': 9, 'modified_ms': 1, 'etag': 'e'}";
+    jobs.create("");
+    jobs.load("monday", "'inputs': [" + object.formatted("landing") + "]", "mon");
+
+    assertThat(ask(object.formatted("done")).path("loaded")).hasToString("[0]");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Workers' files lie in the table's folder, and no version names them yet", withExceptions = AssertionError.class)
+  void anOpenImportOutlastsASearchForOrphansByAListOfFiles() {
+    jobs.create("");
+    jobs.prepare("monday", "", "mon");
+
+    jobs.store.delete(jobs.keys("tables/.*parquet")).join();
+
+    assertThatCode(() -> node.ask("POST monday/commit")).doesNotThrowAnyException();
+    assertThat(jobs.keys(".*parquet")).isNotEmpty();
   }
 
   @Test

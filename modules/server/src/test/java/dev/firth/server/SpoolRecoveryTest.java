@@ -1,5 +1,6 @@
 package dev.firth.server;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -161,6 +162,28 @@ final class SpoolRecoveryTest {
       assertThatThrownBy(() -> writer.flush(PATIENCE)).hasMessageContaining("older copy");
       writer.flush(PATIENCE);
       assertThat(writer.refused()).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "A spool keeps the offsets that it has seen only in memory", withExceptions = AssertionError.class)
+  void soAreThoseOfAnEarlierRun() throws Exception {
+    try (TestCluster own = new TestCluster(1, null)) {
+      own.createTable("t.rerun", 1);
+      Map<String, byte[]> backup = own.backup();
+      Runnable run =
+          () -> {
+            try (FirthClient robot = FirthClient.connect(own.url(0));
+                SpooledWriter writer = robot.spooledWriter("t.rerun", folder)) {
+              writer.write(ROW);
+              writer.flush(PATIENCE);
+            }
+          };
+      run.run();
+
+      own.restore(backup);
+
+      assertThatThrownBy(run::run).hasMessageContaining("older copy");
     }
   }
 

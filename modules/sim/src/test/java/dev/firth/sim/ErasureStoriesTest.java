@@ -1,5 +1,7 @@
 package dev.firth.sim;
 
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -58,6 +60,21 @@ class ErasureStoriesTest {
     erase();
 
     assertThat(hit).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Tables share log segments, and an erasure waits until all older ones are gone", withExceptions = AssertionError.class)
+  void anErasureEndsThoughAnotherTableCannotCommit() {
+    begin(1);
+    Stream other = story.another("other");
+    story.until(story.write(other)::visible);
+    story.faults.cutFromStore(r -> r.writes() && r.key().equals("catalog/tables/fleet/other"), false, Story.FOREVER);
+    story.write(other);
+
+    assertThat(call("PUT", condition()).ok()).isTrue();
+    story.world.runUntil(() -> storedState().equals("erased"), 300_000);
+
+    assertThat(storedState()).isEqualTo("erased");
   }
 
   @Stories

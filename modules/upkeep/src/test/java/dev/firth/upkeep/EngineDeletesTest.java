@@ -1,5 +1,6 @@
 package dev.firth.upkeep;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.firth.upkeep.OneNode.SELF;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,6 +42,20 @@ class EngineDeletesTest {
     assertThat(node.liveFiles()).isLessThan(40);
     expected.removeFirst();
     assertThat(engine.numbers()).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Statements share one hold, which the first commit ends", withExceptions = AssertionError.class)
+  void compactionWaitsForTheLastOfTwoStatements() {
+    DataFile victim = flushes(7);
+    for (int statement = 0; statement < 2; statement++) {
+      engine.reportScanOf(MetadataColumns.FILE_PATH.fieldId(), Access.OPEN);
+    }
+
+    engine.table().newDelete().deleteFile(victim).commit();
+    flushes(100);
+
+    assertThat(node.count("compactions")).isZero();
   }
 
   @Test

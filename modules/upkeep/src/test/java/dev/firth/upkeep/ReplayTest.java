@@ -404,6 +404,20 @@ class ReplayTest {
   }
 
   @Test
+  @ExpectedToFail(value = "An erasure gives up every offset up to the last row that an engine removed", withExceptions = AssertionError.class)
+  void rowsBeforeOneThatAnEngineDeletedCanBeFollowedAfterAnErasure() {
+    Engine engine = new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
+    write(2, () -> 2, 0);
+    engine.table().newDelete().deleteFile(node.firstFile(write(1, () -> 3, 0))).commit();
+    write(1, () -> 1, 0);
+    assertThat(follower(16 << 20).earliest(0)).isZero();
+
+    erase(1);
+
+    assertThat(follower(16 << 20).earliest(0)).as("after the erasure").isZero();
+  }
+
+  @Test
   void aFileThatIsLostAfterAnErasureIsAnError() {
     new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
     write(4, () -> 1 + next % 2, 0);
