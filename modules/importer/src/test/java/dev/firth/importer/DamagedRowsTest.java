@@ -43,7 +43,7 @@ class DamagedRowsTest {
         read += isAccountedFor(seed, "", rows, between) ? 1 : 0;
       }
     }
-    assertThat(read).isGreaterThanOrEqualTo(between.contains("\n") ? SEEDS : SEEDS / 10);
+    assertThat(read).isGreaterThanOrEqualTo(between.contains("\n") ? SEEDS : SEEDS / 3);
   }
 
   @ParameterizedTest
@@ -173,12 +173,15 @@ class DamagedRowsTest {
     assertThat(sorted.bad()).as("seed %d: %s", seed, content).hasSize(ROWS - loaded.size());
     assertThat(sorted.good())
         .as("seed %d: %s", seed, content)
-        .isEqualTo(sorted(header + String.join("\n", loaded)).good());
+        .isEqualTo(
+            loaded.isEmpty()
+                ? ByteBuffer.allocate(0)
+                : sorted(header + String.join("\n", loaded)).good());
     return true;
   }
 
   private Sample.Sorted sorted(String content) throws IOException {
-    return sample(content).sorted(COLUMNS, Long.MAX_VALUE, ROWS - 2);
+    return sample(content).sorted(COLUMNS, Long.MAX_VALUE, ROWS);
   }
 
   private Sample sample(String content) throws IOException {

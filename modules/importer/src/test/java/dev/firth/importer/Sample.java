@@ -70,8 +70,7 @@ final class Sample {
       assertThatThrownBy(() -> grow(columns, again)).hasMessage(message);
       throw refusal;
     }
-    Sample grown = new Sample(folder, grow(columns, again), ReadOptions.NONE);
-    assertThat(gather(columns, feed -> grown.readers.read(grown.file, feed))).isEqualTo(rows);
+    assertThat(regather(columns, grow(columns, again))).isNotEmpty().isEqualTo(rows);
     return rows;
   }
 
@@ -80,12 +79,8 @@ final class Sample {
     BadRows byRows = new BadRows(maxBadRows);
     BadRows byColumns = new BadRows(maxBadRows);
     byte[] rows = gather(columns, pieces(readers.settingAside(byRows), pieceBytes));
-    Sample grown =
-        new Sample(
-            folder,
-            grow(columns, pieces(readers.settingAside(byColumns), pieceBytes)),
-            ReadOptions.NONE);
-    assertThat(gather(columns, feed -> grown.readers.read(grown.file, feed))).isEqualTo(rows);
+    byte[] grown = grow(columns, pieces(readers.settingAside(byColumns), pieceBytes));
+    assertThat(grown.length == 0 ? grown : regather(columns, grown)).isEqualTo(rows);
     assertThat(byColumns.rows()).isEqualTo(byRows.rows());
     return new Sorted(
         ByteBuffer.wrap(rows),
@@ -112,10 +107,18 @@ final class Sample {
     };
   }
 
+  private byte[] regather(String columns, byte[] parquet) throws IOException {
+    Sample grown = new Sample(folder, parquet, ReadOptions.NONE);
+    return gather(columns, feed -> grown.readers.read(grown.file, feed));
+  }
+
   private static byte[] gather(String columns, Parallel.Action<RowFeed> reader) throws IOException {
     AtomicReference<TextRows> gathered = new AtomicReference<>();
     reader.accept(new RowFeed(schema(columns), 1, gathered::set));
-    return bytes(gathered.get().encode(UnpooledByteBufAllocator.DEFAULT));
+    return bytes(
+        gathered.get() == null
+            ? List.of()
+            : gathered.get().encode(UnpooledByteBufAllocator.DEFAULT));
   }
 
   private static byte[] grow(String columns, Parallel.Action<RowFeed> reader) throws IOException {
@@ -135,6 +138,9 @@ final class Sample {
   }
 
   private static byte[] bytes(List<EncodedFile> files) {
+    if (files.isEmpty()) {
+      return new byte[0];
+    }
     ByteBuf file = files.getFirst().bytes();
     byte[] bytes = ByteBufUtil.getBytes(file);
     file.release();

@@ -1,10 +1,9 @@
 package dev.firth.imports;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.firth.imports.Jobs.json;
 import static dev.firth.imports.Jobs.refused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table remembers the files that it has loaded, and a commit does not add one again unasked. */
 class LoadedFilesTest {
@@ -174,7 +174,9 @@ class LoadedFilesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A file stays in the record when its import is rolled back", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A file stays in the record when its import is rolled back",
+      withExceptions = AssertionError.class)
   void aFileWhoseRowsWereRolledBackIsNewAgain() {
     jobs.create("");
     jobs.load("monday", "'inputs': ['/a']", "mon");
@@ -190,7 +192,9 @@ class LoadedFilesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "An object on a store is known only by its URI", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "An object on a store is known only by its URI",
+      withExceptions = AssertionError.class)
   void anObjectThatWasMovedIsNotNew() {
     String object = "{'uri': 's3://lake/%s/a', 'size': 9, 'modified_ms': 1, 'etag': 'e'}";
     jobs.create("");
@@ -200,7 +204,9 @@ class LoadedFilesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Workers' files lie in the table's folder, and no version names them yet", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Workers' files lie in the table's folder, and no version names them yet",
+      withExceptions = AssertionError.class)
   void anOpenImportOutlastsASearchForOrphansByAListOfFiles() {
     jobs.create("");
     jobs.prepare("monday", "", "mon");

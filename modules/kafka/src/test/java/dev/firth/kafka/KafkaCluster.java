@@ -40,12 +40,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Nodes with Kafka ports in this process, on real sockets and a store in memory. */
 public final class KafkaCluster implements AutoCloseable {
+  /** What the nodes but the first give Kafka clients as their address. */
+  private enum Addresses {
+    OWN,
+    FIRST_NODES,
+    UNUSED_PORT
+  }
+
   private final MemoryStore store = new MemoryStore(System::currentTimeMillis);
   private final List<NodeServer> servers = new ArrayList<>();
   private final List<Integer> ports = new ArrayList<>();
   private final @Nullable Tokens tokens;
   private final @Nullable Tls tls;
-  private final boolean oneAddress;
+  private final Addresses addresses;
   private final Path authority;
   private final SSLContext trust;
   private final HttpClient http;
@@ -57,17 +64,22 @@ public final class KafkaCluster implements AutoCloseable {
 
   /** With tokens, the nodes also use TLS. */
   public KafkaCluster(int nodes, @Nullable Tokens tokens, int maxConnections) throws Exception {
-    this(nodes, tokens, maxConnections, false);
+    this(nodes, tokens, maxConnections, Addresses.OWN);
   }
 
   /** Nodes that all give Kafka clients the first one's address. */
   public static KafkaCluster behindOneAddress(int nodes) throws Exception {
-    return new KafkaCluster(nodes, null, 1_000, true);
+    return new KafkaCluster(nodes, null, 1_000, Addresses.FIRST_NODES);
   }
 
-  private KafkaCluster(int nodes, @Nullable Tokens tokens, int maxConnections, boolean oneAddress)
+  /** Nodes that reach each other, of which Kafka clients reach only the first. */
+  public static KafkaCluster withOneReachable(int nodes) throws Exception {
+    return new KafkaCluster(nodes, null, 1_000, Addresses.UNUSED_PORT);
+  }
+
+  private KafkaCluster(int nodes, @Nullable Tokens tokens, int maxConnections, Addresses addresses)
       throws Exception {
-    this.oneAddress = oneAddress;
+    this.addresses = addresses;
     this.tokens = tokens;
     X509Bundle self =
         new CertificateBuilder()
@@ -196,14 +208,20 @@ public final class KafkaCluster implements AutoCloseable {
   }
 
   private void start(int node, int maxConnections) throws IOException {
-    int port = Ports.reserve(3);
+    int port = Ports.reserve(4);
     ports.add(port);
+    int advertised =
+        switch (addresses) {
+          case OWN -> kafkaPort(node);
+          case FIRST_NODES -> kafkaPort(0);
+          case UNUSED_PORT -> node == 0 ? kafkaPort(0) : port + 3;
+        };
     var settings =
         new NodeSettings(
             "node-" + node,
             url(node),
             "",
-            "127.0.0.1:" + kafkaPort(oneAddress ? 0 : node),
+            "127.0.0.1:" + advertised,
             128 << 20,
             16 << 20,
             16 << 20,

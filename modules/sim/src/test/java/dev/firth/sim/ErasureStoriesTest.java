@@ -1,7 +1,5 @@
 package dev.firth.sim;
 
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,8 +18,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows are erased from a table that takes streams and is compacted, while nodes fail. */
 @Tag("slow")
@@ -63,12 +63,15 @@ class ErasureStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Tables share log segments, and an erasure waits until all older ones are gone", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Tables share log segments, and an erasure waits until all older ones are gone",
+      withExceptions = AssertionError.class)
   void anErasureEndsThoughAnotherTableCannotCommit() {
     begin(1);
     Stream other = story.another("other");
     story.until(story.write(other)::visible);
-    story.faults.cutFromStore(r -> r.writes() && r.key().equals("catalog/tables/fleet/other"), false, Story.FOREVER);
+    story.faults.cutFromStore(
+        r -> r.writes() && r.key().equals("catalog/tables/fleet/other"), false, Story.FOREVER);
     story.write(other);
 
     assertThat(call("PUT", condition()).ok()).isTrue();

@@ -1,6 +1,5 @@
 package dev.firth.upkeep;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.firth.upkeep.OneNode.SELF;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import org.apache.iceberg.DeleteFiles;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Engines delete rows from a table that takes flushes, and is compacted every few of them. */
 class EngineDeletesTest {
@@ -45,7 +45,9 @@ class EngineDeletesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Statements share one hold, which the first commit ends", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Statements share one hold, which the first commit ends",
+      withExceptions = AssertionError.class)
   void compactionWaitsForTheLastOfTwoStatements() {
     DataFile victim = flushes(7);
     for (int statement = 0; statement < 2; statement++) {

@@ -404,7 +404,9 @@ class ReplayTest {
   }
 
   @Test
-  @ExpectedToFail(value = "An erasure gives up every offset up to the last row that an engine removed", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "An erasure gives up every offset up to the last row that an engine removed",
+      withExceptions = AssertionError.class)
   void rowsBeforeOneThatAnEngineDeletedCanBeFollowedAfterAnErasure() {
     Engine engine = new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
     write(2, () -> 2, 0);

@@ -17,7 +17,9 @@ class UnguardedOverwritesTest {
   private final OneNode node = new OneNode(3_600_000);
 
   @Test
-  @ExpectedToFail(value = "Its commit looks like that of a program that has read the files", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Its commit looks like that of a program that has read the files",
+      withExceptions = AssertionError.class)
   void aProgramsOwnOverwriteKeepsARowThatWasStreamedMeanwhile() throws IOException {
     Engine engine = new Engine(node);
     OverwriteFiles overwrite = overwriteAll(engine);
@@ -29,8 +31,11 @@ class UnguardedOverwritesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Only a streaming table is guarded", withExceptions = AssertionError.class)
-  void sparksOverwriteKeepsAFileThatWasImportedMeanwhileIntoATableWithoutStreams() throws IOException {
+  @ExpectedToFail(
+      value = "Only a streaming table is guarded",
+      withExceptions = AssertionError.class)
+  void sparksOverwriteKeepsAFileThatWasImportedMeanwhileIntoATableWithoutStreams()
+      throws IOException {
     Engine engine = new Engine(node, Map.of());
     OverwriteFiles overwrite = overwriteAll(engine).set("spark.app.id", "job").set("app-id", "job");
     DataFile imported =
@@ -46,6 +51,10 @@ class UnguardedOverwritesTest {
   }
 
   private static OverwriteFiles overwriteAll(Engine engine) throws IOException {
-    return engine.table().newOverwrite().overwriteByRowFilter(Expressions.alwaysTrue()).addFile(engine.upload("result", 1));
+    return engine
+        .table()
+        .newOverwrite()
+        .overwriteByRowFilter(Expressions.alwaysTrue())
+        .addFile(engine.upload("result", 1));
   }
 }
