@@ -1,0 +1,62 @@
+# Review of the tests that changed for 0.5.0
+
+A reader who wrote none of the fixes read the changes to existing tests and checkers since 0.4.0 (931da8ef), and asked whether each is as strict as before.
+No fault test of 0.4.0 got a wider time limit, a lighter load, or other seeds. Five checks had become weaker. All five are strict again, and pass.
+
+## Made strict again
+
+| Check | What could pass | Now |
+|---|---|---|
+| `ConsumerTest`'s search by time | An answer of 0 to every search | A later time must find offset 3 |
+| The simulation's checkers, which now count from a table's origin | Any origin for the first table of a name | That origin must be 0 |
+| `CommitTest`'s table that is made again | Any origin that the table reported | It must be 10,000,000,000 |
+| `test_follow`'s doubling by an earlier release | A change in any field but `buckets` | Only the new stamp may differ |
+| `DamagedRowsTest`, which is new, and was loosened after its first run | With a limit of 10 bad rows, a file whose 12 rows were all set aside counted as refused, and escaped the accounting | The limit is 12 again |
+
+That last test's floor on one-line JSON files that are read had also gone from a half to a tenth. In fact 62 of 150 are read, and the rest are refused.
+Nothing promises a half, and a refusal loses no row, so the floor is now a third.
+
+## Fault tests and checkers that are as strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `HandoffStoriesTest` looks at the owner after the whole 4.5 s | Stricter: it sees a bucket return to the dead node |
+| `RevisionStoriesTest.loggedRowsKeepTheSpec…` writes before the change, on a faster store | As strict. Its old order needed a claim that no longer exists. It asserts that the write and the change fall between two ticks. |
+| The seeds' writes claim to be new | Stricter: an acknowledged write may never be turned back, and `SeedsTest` requires that some writes are |
+| Three safeguards name a story in place of a run of seeds | Stricter, since those seeds did not notice their removal |
+| The audit expects an exact origin, and gives a held-up doubling 15 s | As strict, and stricter. A planted fault covers the origin. |
+| `SecurityTest`'s invalid writes | Stricter: the 429 must come at once, and the limit is never lifted |
+| `SpooledWriterTest`'s full spool | Stricter: exact sizes for each length of ID, under the same cap |
+| `test_kafka_renumbering` and `ProduceTest` no longer require a fatal error | As strict: the same fault, an exact error, and in the former an exact count of rows |
+| `ProduceTest`'s equal records, which is new and was then rewritten | It follows [the final rule](../decisions/renumbered-records.md). What librdkafka lost by that is an expected failure. |
+| `LostNamespaceTest` | Stricter: three kinds of damage |
+| `CommitChecksTest`'s short part | Stricter: it must now be refused |
+| `test_import_python_faults` gives `uncounted` | As strict: each case reaches the same guard |
+
+## Other changes
+
+- `CommittedOffsetsTest` and `ConsumerProtocolTest` still require that a dropped table's offset is refused and not stored. The former still allows at most two swaps for 500 commits.
+- `ParquetEncoderTest`, `StandardFileTest`, `BatchWriterTest`, `TimeTravelTest`, `HttpTest`, `JavaClientTest` and `test_import_columns` expect a fix's new answer as exactly as the old one.
+- Other changes only follow signatures, fixtures and new defaults: `uncounted`, `append`, no dictionary of UUIDs, and `written` with rows.
+
+## Three things to know
+
+- `ConnectionTest` takes its limit from the product, as before. That limit went from 2 listings to 16 queries of any kind. Two new tests bound the answers' memory.
+- `test_statistics`'s test of UUID dictionaries passes, because such files are now refused or converted. No test shows any longer that earlier releases' files hide rows.
+- The test of finishing a `firth write` of 0.2.0 was removed with that code. Running such a command again now adds its rows again.
+
+## The log's start in the upgrade check
+
+`_rows_in_log` asks the node where the log starts, but only for a table that 0.1.0 thinned. It then excuses only rows that 0.1.0 wrote or that the next release's tag holds, and the check knows those from its own record.
+So the start has an independent upper bound. A node that gave up more of those old rows than it had to would still pass.
+
+## Expected failures for open bugs
+
+The review also added 25 tests that are expected to fail. Each was first run without its mark, and failed on the assertion that shows its bug. Six were also run without their trigger, and passed.
+
+| Story | With the trigger | Without |
+|---|---|---|
+| Twelve writes of several keys and 6,000 partitions, on two nodes (the test has 14) | Visible after 11.4 s | 3.1 to 4.4 s, with each in one bucket |
+| Forty tables on 47 puts a second | Visible after 38 s, and a wait of 42 s | At most 4.1 s and 1.4 s |
+
+Two tries showed nothing. On one node, such large writes were visible in 2.1 s. With every link between five nodes cut, 12 seeds each of two loads kept both limits, so that miss still has no test.
