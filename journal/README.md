@@ -123,6 +123,12 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Three more ways in which a reused ID went unnoticed](bugs/reused-ids-passed-over.md)
 - [True repeats of writes of 0.1.0 were refused](bugs/true-repeats-of-0.1.0-refused.md)
 - [True retries were refused as other rows](bugs/true-retries-refused.md)
+- [A large repeat was refused after a new column](bugs/large-repeat-after-a-new-column.md)
+- [The repeat of a dict with None for a dropped column got `id_reused`](bugs/python-repeat-with-dropped-null.md)
+- [The repeat of a Python row that was rescued for its key got `id_reused`](bugs/python-repeat-without-key.md)
+- [Three true repeats are refused, and a refused write can add columns](bugs/repeats-that-cannot-be-compared.md)
+- [A robot that trusted `written(key, ids)` lost rows](bugs/written-by-ids-alone.md)
+- [An old writer's `written` answered from the next table of its name](bugs/written-from-next-table.md)
 
 ## Failure detection and takeover
 
@@ -158,6 +164,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Reads hung on a node that had long lost the store](bugs/reads-hang-without-the-store.md)
 - [Three seeds that broke the 15 s](bugs/seeds-that-broke-the-15-s.md)
 - [`written` failed for as long as two nodes were cut from each other](bugs/written-failed-in-a-cut.md)
+- [An owner that had been taken over acknowledged a write for a dropped table](bugs/stalled-owner-acknowledged-for-a-dropped-table.md)
+- [An owner that had been taken over denied its successor's write](bugs/stalled-owner-denied-a-write.md)
 
 ## Flow control and memory
 
@@ -201,6 +209,10 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A node kept the schemas of every streaming table that it had met](bugs/room-for-schemas.md)
 - [Forty small Arrow writes ran a node out of memory](bugs/small-writes-that-swell.md)
 - [Many very wide tables run a node out of memory](bugs/wide-tables-fill-memory.md)
+- [A large request could be refused for its own bytes](bugs/claim-counted-against-itself.md)
+- [Requests' headers ran a node out of memory](bugs/headers-out-of-heap.md)
+- [The limits of caches and connections summed to more than the heap](bugs/limits-summed-past-the-heap.md)
+- [One protobuf message of 1 MB ended a node, and its retry the next](bugs/protobuf-message-out-of-heap.md)
 
 ## Placement and scale
 
@@ -243,6 +255,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A starting node dated versions ahead](bugs/version-dated-ahead.md)
 - [A slow clock dated versions back](bugs/version-dated-back.md)
 - [A version that was no cut](bugs/version-is-not-a-cut.md)
+- [A node on a suspended machine did not know that it had paused](bugs/suspended-machine-answered-from-the-past.md)
+- [A short suspension during a network cut spoiled versions](bugs/suspended-machine-spoiled-cuts.md)
 
 ## Changing and dropping tables
 
@@ -324,6 +338,18 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A new tag was gone at once](bugs/tag-gone-at-once.md)
 - [A tag made a table without a main branch unloadable](bugs/tag-made-table-unloadable.md)
 - [Trino's CREATE TABLE failed in a namespace without a location](bugs/trinos-create-table.md)
+- [An engine's expiry crashed on the guard branch](bugs/guard-without-a-schema.md)
+- [Spark's INSERT OVERWRITE removed the rows that arrived while it ran](bugs/insert-overwrite.md)
+- [A MERGE that only inserted stopped retention and compaction for an hour](bugs/inserting-merge.md)
+- [A repeated catalog call undid a later change, or answered with another's table](bugs/late-repeats-in-the-catalog.md)
+- [A stream that polled all along lost its place on a quiet table](bugs/lease-on-a-quiet-table.md)
+- [An engine's search for orphans deleted the record of loaded files](bugs/orphan-search-by-list.md)
+- [A quiet table lost its last version as soon as it changed](bugs/quiet-tables.md)
+- [Incremental readers missed the rows of PyIceberg's upserts](bugs/rebased-append.md)
+- [PyIceberg's delete brought back rows that an equality delete had removed](bugs/revived-equality-deletes.md)
+- [Any tag let a rollback by time take too old a version](bugs/rollback-past-a-tag.md)
+- [A stream from a time in thinned history gets earlier rows (open)](bugs/stream-from-a-thinned-time.md)
+- [Spark and Polars missed streamed rows that held NaN](bugs/streamed-nan-rows-were-missed.md)
 
 ## Compaction, garbage and erasure
 
@@ -352,6 +378,27 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A folder's marker stopped upkeep and listings](bugs/folder-markers-stopped-upkeep.md)
 - [An engine's search for orphans would delete the checksums of its files](bugs/orphan-search-took-checksums.md)
 - [Spark's search for orphans deleted statistics that were in use](bugs/statistics-taken-for-orphans.md)
+- [An erased value stayed in the note of an aborted import](bugs/erased-value-in-an-aborted-import.md)
+- [After a restore, an erasure no longer saw leftover files](bugs/erasure-after-a-restore.md)
+- [An import that was rolled back kept erased rows in the history](bugs/erasure-and-a-rolled-back-import.md)
+- [Equality deletes stopped an erasure even after the manual's remedy](bugs/erasure-and-spent-equality-deletes.md)
+- [An erasure waited for an open import without naming it](bugs/erasure-behind-an-unnamed-import.md)
+- [An erasure changed another robot's 4,000,000,000 to -294,967,296](bugs/erasure-changed-unsigned-values.md)
+- [An erasure in a file of 2 MB ended every node in turn](bugs/erasure-exhausted-every-heap.md)
+- [After an erasure, filters missed other rows that held NaN](bugs/erasure-hid-nan-rows.md)
+- [After an erasure, Spark's filters on UUIDs found no rows](bugs/erasure-hid-rows-from-uuid-filters.md)
+- [An erasure by a dropped column ended with its row still there](bugs/erasure-missed-a-dropped-column.md)
+- [An erasure missed its row after a float was widened](bugs/erasure-missed-a-widened-float.md)
+- [An erasure left the rows of a file with times in milliseconds](bugs/erasure-missed-milliseconds.md)
+- [An erasure missed rows and branches that came while it was rewriting](bugs/erasure-races.md)
+- [A field in an engine's summary stopped an erasure](bugs/erasure-read-an-engines-summary.md)
+- [An erasure stopped at a row group that Firth had imported](bugs/erasure-stopped-at-large-row-groups.md)
+- [An erasure could not end in a table partitioned by a fixed column](bugs/erasure-stuck-on-fixed-partition.md)
+- [An erasure deleted manifests that a stopped sink had yet to commit](bugs/erasure-took-a-sinks-manifests.md)
+- [An erasure whose record was lost ended silently](bugs/lost-erasure-record.md)
+- [Swapping two columns' names made retention go by the wrong one](bugs/retention-after-swapped-names.md)
+- [Retention dropped fresh files whose bounds were in milliseconds](bugs/retention-by-false-bounds.md)
+- [Retention dropped rescued rows minutes after they were acknowledged](bugs/retention-of-rescued-rows.md)
 
 ## The object store
 
@@ -380,6 +427,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [The stand-in took a body that differed from its checksum](bugs/stand-in-took-wrong-checksums.md)
 - [Both limits broke while the store lost requests](bugs/store-loses-requests.md). *Continued in [failures in a row](decisions/failures-in-a-row.md).*
 - [A stall of the store of just under 10 s breaks the 10 s](bugs/store-stalls.md)
+- [On MinIO, a node took an empty disk for its own](bugs/minio-heartbeat-made-its-own-record.md)
 
 ## Damage, restores and stuck tables
 
@@ -452,6 +500,9 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [One damaged head stopped the collection of all write IDs](bugs/write-ids-beside-a-damaged-head.md)
 - [A committer that had read a corrupt head went on taking writes](bugs/writes-after-a-corrupt-head.md)
 - [A test that expected a refusal after a restore](bugs/writes-after-a-restore.md)
+- [A corrupt namespace record stopped its tables' listing, and could not be set again](bugs/corrupt-namespace.md)
+- [A damaged node that had been given up blocked every erasure](bugs/given-up-node-blocked-erasures.md)
+- [A reader could see a version whose loss would go unnoticed](bugs/served-before-its-mark.md)
 
 ## Imports
 
@@ -469,6 +520,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Reports that are done once, and show their progress](decisions/reports-done-once.md)
 - [A million input files, from 2,000 workers](decisions/a-million-input-files.md)
 - [An import's status says how far it is](decisions/status-of-an-import.md)
+- [Other writers' Parquet: believe the pages, and read them in one way](decisions/statistics-from-pages.md)
 
 **Runs**
 
@@ -555,6 +607,34 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [The Spark example could not import frames of 100 kB](bugs/spark-example-and-large-values.md)
 - [A last row of totals, and doubles that round](bugs/totals-and-chosen-doubles.md)
 - [A duration that no sampled file had was refused](bugs/unit-outside-the-sample.md)
+- [DuckDB's integers made an imported table unreadable](bugs/differences-of-33-bits.md)
+- [An imported page without values hid the rows after it](bugs/empty-pages.md)
+- [An import kept false bounds, and a delete removed 51,000 other rows](bugs/false-bounds-of-decimals.md)
+- [An import kept false counts of nulls, and a delete emptied the table](bugs/false-counts-of-nulls.md)
+- [An ambiguous file was set aside and counted as loaded](bugs/import-ambiguity-set-aside.md)
+- [A bad Parquet row was listed with its stored values](bugs/import-bad-parquet-row-text.md)
+- [The collector deleted the files of a committed import](bugs/import-collector-deletes-committed-files.md)
+- [An import's damaged records were not named, or could not be given up](bugs/import-damaged-records.md)
+- [A night that died held up the later nights](bugs/import-dead-night-stops-later-ones.md)
+- [`--new-files` loaded again what earlier releases had loaded](bugs/import-earlier-loads-forgotten.md)
+- [A folder's value was overruled, garbled or refused](bugs/import-folder-values.md)
+- [One bad JSON object cost the rest of its line](bugs/import-json-line-of-many-rows.md)
+- [A link hid a folder's column, or made a loaded file new](bugs/import-links-keep-one-path.md)
+- [Inferred types changed values that only looked like them](bugs/import-lookalike-types.md)
+- [`--new-files` loaded a moved file again](bugs/import-moved-files.md)
+- [An import read the wrong folder past a link](bugs/import-parent-of-a-link.md)
+- [`--replace-partitions` replaced more than it was planned for](bugs/import-replaces-partitions-of-later-spec.md)
+- [A custom import that was run again under a new ID doubled its rows](bugs/import-rerun-without-inputs.md)
+- [A resumed run succeeded without the new files](bugs/import-resumed-run-leaves-files.md)
+- [An import gave up in a short outage of its inputs' store](bugs/import-short-store-outage.md)
+- [`firth import status` printed a worker's control characters](bugs/import-status-control-characters.md)
+- [A torn quote set 894 good rows aside as one](bugs/import-torn-quote.md)
+- [Two torn CSV lines swallowed the rows between them](bugs/import-two-torn-lines.md)
+- [An import that started in an outage gave up after 30 s](bugs/import-wait-at-start.md)
+- [Retention never dropped an imported file that had no statistics](bugs/imports-without-statistics.md)
+- [A report of 32 files of 21 kB ended a node](bugs/reported-pages-exhaust-the-heap.md)
+- [fastparquet's categories made Spark fail on an imported table](bugs/runs-without-padding.md)
+- [A rerun of `firth write` doubled its rows](bugs/write-rerun-beside-own-ids.md)
 
 ## Clients and ways to write
 
@@ -570,6 +650,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [How the clients send rows that do not fit](decisions/typed-json.md)
 - [Compression and protobuf](decisions/compression-and-protobuf.md)
 - [Cheaper writes from Python](decisions/python-writes-by-column.md)
+- [Protobuf goes straight to rows](decisions/protobuf-straight-to-rows.md)
 
 **Bugs**
 
@@ -596,6 +677,21 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A write that was already submitted passed one that was given up](bugs/write-passed-from-the-queue.md)
 - [A Java write passed one that had been given up](bugs/write-passed-one-that-was-given-up.md)
 - [A write without a length was acknowledged as empty](bugs/write-without-a-length.md)
+- [An added field could break engines, or replace a Kafka record](bugs/added-columns-with-reserved-names.md)
+- [A Java client was stuck after a restore that undid a doubling](bugs/java-coordinator-after-restore.md)
+- [The start of a damaged line passed as a good row](bugs/part-of-a-bad-line.md)
+- [Protobuf's bytes, numbers and text were changed](bugs/protobuf-changed-values.md)
+- [A protobuf value that the descriptor could not read became a default](bugs/protobuf-unreadable-values.md)
+- [Rescued fields had wrong or equal paths](bugs/rescued-paths.md)
+- [One odd write blocked a spool for good](bugs/spool-blocked-by-one-write.md)
+- [A sound copy of a damaged spool file was not read again](bugs/spool-copy-put-back.md)
+- [After a power cut, damage to a spool's last writes was only logged](bugs/spool-damage-after-power-cut.md)
+- [A spool that had filled its disk never drained](bugs/spool-full-disk.md)
+- [A spool noticed that a restore had lost its writes, and told nobody](bugs/spool-hid-restore.md)
+- [A spool that had not reached its table refused pandas frames with gaps](bugs/spool-pandas-gaps.md)
+- [On a full disk, one refused write held up a whole spool](bugs/spool-refusal-on-full-disk.md)
+- [A spool called a stored write refused](bugs/spool-refused-stored-write.md)
+- [After a restart, a spool's flush succeeded though writes had been set aside](bugs/spool-restart-hid-losses.md)
 
 ## Followers and Kafka
 
@@ -609,6 +705,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Fetch](decisions/kafka-fetch.md): serving Kafka's Fetch from memory and Parquet
 - [A Kafka producer's state is its highest write ID](decisions/kafka-producers.md)
 - [Consumer groups on the store](decisions/consumer-groups.md)
+- [A table that reuses a name starts above its predecessor's offsets](decisions/offsets-of-a-reused-name.md)
+- [One set of rules for every Kafka producer's new epoch](decisions/renumbered-records.md)
 
 **Runs**
 
@@ -625,6 +723,33 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [librdkafka renumbered records that were logged](bugs/librdkafka-renumbered-logged-records.md)
 - [A late commit turned a group's offset back](bugs/late-commit-turned-an-offset-back.md)
 - [A refused batch doubled the one before it](bugs/refused-batch-doubled-another.md)
+- [Java's commit of a dropped table's offset threw an exception that nobody catches](bugs/commit-of-an-old-offset-threw.md)
+- [An erased gap stopped librdkafka's consumers](bugs/erased-gap-stopped-librdkafka.md)
+- [One far timestamp stopped every Python follower of its table](bugs/follower-far-timestamp.md)
+- [A follower skipped rows after a restore](bugs/follower-skipped-rows-after-a-restore.md)
+- [A follower ended when its token expired during its own wait](bugs/follower-token-expiry.md)
+- [Followers of rows from before a new column ended a node](bugs/followers-after-a-new-column.md)
+- [Listing groups fails, or misses one, while nodes stall](bugs/group-list-during-stalls.md)
+- [An idle table under a reused name was called damaged](bugs/idle-reused-name-was-called-damaged.md)
+- [Java's producer doubled a record after a timeout](bugs/java-producer-renumbered-a-logged-record.md)
+- [One Kafka connection's answers hung or ended a node](bugs/kafka-answers-in-no-budget.md)
+- [Each Kafka connection kept a copy of every schema that it read](bugs/kafka-connections-copied-schemas.md)
+- [A Kafka connection gave a dropped table's rows for ten seconds](bugs/kafka-gave-rows-after-a-drop.md)
+- [A key's order breaks across a doubling for Kafka's clients](bugs/kafka-key-order-across-a-doubling.md)
+- [Kafka's search by time skipped a backlog, and could end a node](bugs/kafka-search-by-time.md)
+- [Kafka clients' software names filled the heap](bugs/kafka-software-name-filled-the-heap.md)
+- [A late commit undid a rewind after a change of coordinator](bugs/late-commit-undid-a-rewind.md)
+- [librdkafka could double a record that 0.4.0 caught](bugs/librdkafka-ignored-an-acknowledgement.md)
+- [The loss of a group's last commits went unnoticed](bugs/lost-offset-commit-went-unnoticed.md)
+- [A member read a re-created table twice](bugs/member-read-a-new-table-twice.md)
+- [librdkafka's members are late to a re-created table's added partitions](bugs/new-table-had-unread-partitions.md)
+- [Consumers went on in a new table at the dropped one's offsets](bugs/old-offsets-in-a-new-table.md)
+- [One refused record stopped librdkafka's producer for good](bugs/one-refused-record-stopped-librdkafka.md)
+- [A Kafka read up to a time missed its last records](bugs/read-up-to-a-time-missed-records.md)
+- [PyIceberg's filters saw values in null structs of an imported file](bugs/required-member-of-a-null-struct.md)
+- [A rescued Kafka record lost its key](bugs/rescued-record-lost-its-key.md)
+- [Other records passed for a Kafka batch's retry](bugs/reused-sequence-passed-for-a-retry.md)
+- [A static member's group never read a doubling's partitions](bugs/static-member-missed-a-doubling.md)
 
 ## Commands, operations and security
 
@@ -674,6 +799,13 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A repeat of `firth write` doubled rows](bugs/write-repeat-doubled-rows.md)
 - [A write without a header cannot be repeated after a column was added](bugs/write-without-header-repeated.md)
 - [Wrong arguments exited with 1](bugs/wrong-arguments-exit-1.md)
+- [Any reader could move another application's offsets](bugs/any-reader-could-move-a-groups-offsets.md)
+- [Changes and erasures escaped the audit log](bugs/changes-escaped-the-audit-log.md)
+- [Any reader could end another job's lease](bugs/leases-without-owners.md)
+- [A lost `access` record revived revoked tokens](bugs/lost-access-record.md)
+- [A sender over its rate was refused only after the work was done](bugs/rate-checked-after-the-work.md)
+- [`firth scan` failed on a condition on a required UUID or double](bugs/scan-lost-a-conditions-column.md)
+- [`firth scan` skipped files in a table partitioned by truncated integers](bugs/scan-skipped-truncated-integers.md)
 
 ## Tests and benchmarks
 
@@ -697,6 +829,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A test of silent nodes failed now and then](bugs/silence-test-raced-a-lookup.md)
 - [The story of slow watchers failed for 13 seeds in 400](bugs/slow-watchers.md)
 - [Tests that fail now and then](bugs/tests-that-fail-now-and-then.md)
+- [The test of a full spool failed now and then](bugs/full-spool-test-bounds.md)
+- [Tests that had been loosened, or could not fail](bugs/seeds-skipped-the-check-of-revisions.md)
 
 ## Whole-system runs and releases
 
@@ -727,3 +861,5 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A newcomer's trial of the manual of 0.4](runs/newcomer-trial-of-0.4.md)
 - [An independent check of 0.4 under faults](runs/independent-check-of-0.4.md)
 - [A review of the last changes before 0.4.0](runs/review-before-0.4.md)
+- [What the fixes after 0.4.0 cost](runs/cost-of-0.5.md)
+- [Review of the tests that changed for 0.5.0](runs/review-of-changed-tests-for-0.5.md)
