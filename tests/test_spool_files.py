@@ -181,6 +181,58 @@ def test_a_record_that_cannot_be_set_aside_stays_and_frees_the_room_behind_it(
     assert drain(Spool(tmp_path, MAX_BYTES)) == RECORDS[2:3]
 
 
+def refuse(spool: Spool, refused: list[bytes]) -> list[bytes]:
+    """Removes all records, of which the table refuses these. Gives all that were read."""
+    records = list(iter(spool.read, None))
+    for record in records:
+        if record.data in refused:
+            spool.set_aside(record, "invalid", "It does not fit")
+        spool.remove(record)
+    return [record.data for record in records]
+
+
+def test_only_the_held_records_of_a_file_are_queued_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Refusals, "add", no_space)
+    with contextlib.closing(filled(tmp_path, ONE_SEGMENT)) as spool:
+        rounds = [RECORDS, [*RECORDS[1:3], RECORDS[4]], RECORDS[2:3], [], []]
+        for queued, refused in itertools.pairwise(rounds):
+            spool.queue_held()
+            assert refuse(spool, refused) == queued
+            assert spool.pending_bytes == 0
+
+
+def test_a_held_file_stays_in_the_index_when_another_is_made(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Refusals, "add", no_space)
+    with contextlib.closing(filled(tmp_path)) as spool:
+        refuse(spool, RECORDS[:1])
+        spool.append(b"more")
+    min(tmp_path.glob("0*")).unlink()
+
+    assert drain(Spool(tmp_path, MAX_BYTES)) == [None, b"more"]
+
+
+@pytest.fixture
+def last_is_held(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    monkeypatch.setattr(Refusals, "add", no_space)
+    with contextlib.closing(filled(tmp_path, ONE_SEGMENT)) as spool:
+        refuse(spool, RECORDS[-1:])
+    return tmp_path
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only memory has what was sent")
+def test_a_later_run_reads_only_the_held_records_of_a_file(last_is_held: Path) -> None:
+    assert drain(Spool(last_is_held, ONE_SEGMENT)) == RECORDS[-1:]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a held file's end is cut")
+def test_the_room_before_a_held_record_is_freed(last_is_held: Path) -> None:
+    assert sum(file.stat().st_size for file in last_is_held.glob("0*")) < 2 * len(RECORDS[-1])
+
+
 def test_a_failure_is_reported_once_by_whichever_run_asks_first(tmp_path: Path) -> None:
     with contextlib.closing(filled(tmp_path)) as spool:
         record = spool.read()

@@ -128,3 +128,34 @@ def test_nan_in_a_cell_means_the_same_whether_or_not_the_table_has_been_reached(
     client.spooled_writer(table, tmp_path).flush()
 
     assert client.writer(table).written("r", {write_id: frame}) == [True]
+
+
+@pytest.mark.parametrize("number", [2**60 + 1, decimal.Decimal("1.10")])
+def test_a_refused_frame_is_listed_with_nan_beside_a_number_that_is_no_float(
+    client: firth.Client, table: str, tmp_path: Path, number: Any
+) -> None:
+    client.create_table(table, SCHEMA, key="robot")
+    writer = client.spooled_writer(table, tmp_path)
+    writer.write(pd.DataFrame({"robot": ["r"], "more": [[number, math.nan]]}))
+    with pytest.raises(firth.FirthError, match="more"):
+        writer.flush()
+
+    (write,) = writer.refused()
+    assert pa.table(write.rows)["more"].to_pylist() == [[number, None]]
+
+
+def test_a_stored_frame_is_not_refused_once_a_new_column_gives_its_nan_another_meaning(
+    cluster: DevCluster, client: firth.Client, table: str, tmp_path: Path
+) -> None:
+    client.create_table(table, SCHEMA, key="robot")
+    with cluster.catalog().load_table(table).transaction() as change:
+        change.set_properties({"firth.unknown-fields": "rescue"})
+    with offline(table, tmp_path / "copy") as writer:
+        writer.write(pd.DataFrame({"robot": ["r"], "more": [[1, math.nan]]}))
+    client.spooled_writer(table, shutil.copytree(tmp_path / "copy", tmp_path / "sent")).flush()
+    with cluster.catalog().load_table(table).update_schema() as update:
+        update.union_by_name(pa.schema([("more", pa.list_(pa.int64()))]))
+
+    writer = client.spooled_writer(table, tmp_path / "copy")
+    writer.flush()
+    assert not list(writer.refused())

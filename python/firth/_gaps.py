@@ -48,5 +48,8 @@ def decided(values: pa.Array, path: str, types: Mapping[str, pa.DataType]) -> pa
         # A cast would round a decimal without a word.
         exact = pa.array(numbers.to_pylist(), floats)
     except pa.ArrowException as error:
+        if path not in types:
+            # These numbers are no floats, so a NaN among them is a missing one.
+            return numbers
         raise invalid(f"Column '{path}' has no Arrow form: {error}") from error
     return pc.if_else(members[_IS_NAN], pa.scalar(math.nan, floats), exact)

@@ -47,6 +47,8 @@ class Segment:
         self.confirmed = confirmed
         # The end of its last record that could not be set aside, and so has no other copy.
         self.held_until = 0
+        # The starts and ends of the stretches before such records, which need no second sending.
+        self._settled: dict[int, int] = {}
         self._marker = bytes.fromhex(path.stem.partition("-")[2])
         self._file = path.open("xb", buffering=0) if is_new else None
         # Confirmed bytes that are gone are read as damage.
@@ -112,6 +114,14 @@ class Segment:
     def checksum(self) -> bytes:
         """Of the whole file, as it is now."""
         return zlib.crc32(self.path.read_bytes() if self.path.exists() else b"").to_bytes(4)
+
+    def hold(self, record: Record) -> None:
+        if self.held_until < record.start:
+            self._settled[self.held_until] = record.start
+        self.held_until = record.end
+
+    def skip_settled(self, offset: int) -> int:
+        return self._settled.get(offset, offset)
 
     def cut_after_held(self) -> None:
         # In this order, no crash leaves the file shorter than the index says.

@@ -38,6 +38,8 @@ _AFTER_DAMAGE = (
 class _Sent:
     record: Record
     id: str = ""
+    # Whether the table's types decide what its NaN means, so that two sendings may differ.
+    has_gaps: bool = False
     outcome: Receipt | FirthError | None = None
 
 
@@ -161,7 +163,9 @@ class Sender:
 
         def convert() -> Write:
             sent.id, rows = stored.decode(sent.record.data)
-            return Write.of(sent.id, with_gaps_decided(rows, table.schema_with), table, end)
+            decided = with_gaps_decided(rows, table.schema_with)
+            sent.has_gaps = decided is not rows
+            return Write.of(sent.id, decided, table, end)
 
         try:
             return convert()
@@ -184,7 +188,8 @@ class Sender:
             if may_pass or pipeline.has_given_up():
                 raise error
             # An earlier run may have sent it while it still fitted. No other write has its ID.
-            is_stored = bool(sent.id) and error.code in _MISFITS and table.knows(sent.id)
+            may_be_stored = error.code in _MISFITS or (sent.has_gaps and error.code == "id_reused")
+            is_stored = bool(sent.id) and may_be_stored and table.knows(sent.id)
             table.require_writable(self._ids.unused)
             if not is_stored:
                 self._set_aside(record, error.code, f"Write {sent.id}: {error}")

@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,9 @@ final class Segment {
 
   /** The end of its last entry that could not be set aside, and so has no other copy. */
   long heldUntil;
+
+  /** The starts and ends of the stretches before such entries, which need no second sending. */
+  private final Map<Long, Long> settled = new HashMap<>();
 
   private long confirmed;
   private final Name name;
@@ -130,6 +135,17 @@ final class Segment {
       Folders.sync(path);
       confirm(length);
     }
+  }
+
+  void hold(Entry entry) {
+    if (heldUntil < entry.start) {
+      settled.put(heldUntil, entry.start);
+    }
+    heldUntil = entry.end;
+  }
+
+  long skipSettled(long offset) {
+    return settled.getOrDefault(offset, offset);
   }
 
   void cutAfterHeld() throws IOException {

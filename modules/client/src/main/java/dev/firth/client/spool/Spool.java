@@ -226,7 +226,7 @@ public final class Spool implements Closeable {
     for (; readIndex < segments.size(); readIndex++, readOffset = 0) {
       Segment segment = segments.get(readIndex);
       if (readOffset < segment.size) {
-        Entry entry = segment.read(readOffset);
+        Entry entry = segment.read(segment.skipSettled(readOffset));
         readOffset = entry.end;
         return entry;
       } else if (!segment.isSealed()) {
@@ -248,8 +248,8 @@ public final class Spool implements Closeable {
     if (oldest.segment.heldUntil == 0) {
       cursor.movePast(oldest);
     }
+    removedBytes += oldest.end - start;
     start = oldest.end;
-    removedBytes += oldest.end - oldest.start;
     notifyAll();
     deleteFinished();
   }
@@ -265,7 +265,7 @@ public final class Spool implements Closeable {
       refusals.saveUnreported(failure);
       return failure;
     } catch (IOException e) {
-      entry.segment.heldUntil = entry.end;
+      entry.segment.hold(entry);
       return new FirthException(
           reason.code(),
           "Left in %s for the next run to try again, as it cannot be set aside: %s. %s"

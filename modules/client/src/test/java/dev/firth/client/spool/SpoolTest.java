@@ -2,6 +2,8 @@ package dev.firth.client.spool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -99,6 +101,30 @@ final class SpoolTest {
       cursor.movePast(entry);
 
       assertThat(cursor.load(entry.segment)).isZero();
+    }
+  }
+
+  @Test
+  void onlyTheHeldEntriesOfAFileAreQueuedAgain() throws IOException {
+    // With a file in the folder's place, nothing can be set aside.
+    Files.createFile(folder.resolve("refused"));
+    try (Spool spool = filled()) {
+      String queued = "012345";
+      for (String refused : List.of("1235", "3", "", "")) {
+        StringBuilder found = new StringBuilder();
+        for (Entry entry = spool.read(); entry != null; entry = spool.read()) {
+          found.append(entry.data()[0]);
+          if (refused.contains(String.valueOf(entry.data()[0]))) {
+            assertThat(spool.setAside(entry, new FirthException(ErrorCode.INVALID, "No fit")))
+                .hasMessageContaining("Left in");
+          }
+          spool.remove(entry);
+        }
+        assertThat(found.toString()).isEqualTo(queued);
+        assertThat(spool.pendingBytes()).isZero();
+        spool.appendRefused();
+        queued = refused;
+      }
     }
   }
 
