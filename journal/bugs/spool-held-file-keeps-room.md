@@ -12,4 +12,4 @@
 | Punch holes in the file | Neither language's standard library has the call |
 | Hold no files | The disk stays as full, and the good rows stay unsent too |
 
-**Test:** `test_the_room_before_a_held_record_is_freed` is expected to fail.
+**Tests:** `test_the_room_before_a_held_record_is_freed` and its twin in `SpoolTest` are expected to fail.

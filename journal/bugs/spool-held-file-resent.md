@@ -18,4 +18,4 @@ A held file remembers the stretches between its held writes, and `resend_refused
 
 **Still open:** a later run reads the file from its start. If the table was replaced meanwhile, the new one gets the old one's rows.
 
-**Tests:** `SpoolTest.onlyTheHeldEntriesOfAFileAreQueuedAgain` and `test_only_the_held_records_of_a_file_are_queued_again` failed before. `test_a_later_run_reads_only_the_held_records_of_a_file` is expected to fail.
+**Tests:** `SpoolTest.onlyTheHeldEntriesOfAFileAreQueuedAgain` and `test_only_the_held_records_of_a_file_are_queued_again` failed before. `test_a_later_run_reads_only_the_held_records_of_a_file` and its twin in `SpoolTest` are expected to fail.

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SpoolTest {
   /** Two records fill a segment. */
@@ -125,6 +126,33 @@ final class SpoolTest {
         spool.appendRefused();
         queued = refused;
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only memory has what was sent", withExceptions = AssertionError.class)
+  void aLaterRunReadsOnlyTheHeldEntriesOfAFile() throws IOException {
+    holdSecond();
+
+    assertThat(drain(open())).isEqualTo("12345");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only a held file's end is cut", withExceptions = AssertionError.class)
+  void theRoomBeforeAHeldEntryIsFreed() throws IOException {
+    holdSecond();
+
+    assertThat(Files.size(Folders.numberedFiles(folder).get(0))).isLessThan(200);
+  }
+
+  private void holdSecond() throws IOException {
+    Files.createFile(folder.resolve("refused"));
+    try (Spool spool = filled()) {
+      spool.remove(spool.read());
+      Entry second = spool.read();
+      assertThat(spool.setAside(second, new FirthException(ErrorCode.INVALID, "No fit")))
+          .hasMessageContaining("Left in");
+      spool.remove(second);
     }
   }
 
