@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store has lost or corrupted the record of a namespace that holds a table. */
 @ParameterizedClass
-@ValueSource(strings = {"missing", "flipped", "zeroed"})
+@ValueSource(strings = {"missing", "flipped", "zeroed", "{}", "{\"owner\": \"ops\"}"})
 final class LostNamespaceTest {
   private static final String KEY = Keys.namespace("fleet");
   private static final String FLEET = "v1/namespaces/fleet";
@@ -36,7 +36,9 @@ final class LostNamespaceTest {
     byte[] bytes = cluster.store.memory.get(KEY).join().orElseThrow().bytes().clone();
     bytes[10] ^= 1;
     cluster.store.memory.delete(List.of(KEY)).join();
-    if (!fault.equals("missing")) {
+    if (fault.startsWith("{")) {
+      cluster.loop.await(node.storage.swap(KEY, null, fault.getBytes(UTF_8)));
+    } else if (!fault.equals("missing")) {
       cluster
           .store
           .memory

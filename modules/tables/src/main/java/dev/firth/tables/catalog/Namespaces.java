@@ -358,7 +358,11 @@ final class Namespaces {
 
   private static Optional<Stored> parse(String name, Optional<Blob> blob) {
     try {
-      return blob.map(found -> Json.read(found.bytes(), Stored.class));
+      Optional<Stored> stored = blob.map(found -> Json.read(found.bytes(), Stored.class));
+      if (stored.filter(record -> record.counter() < 1).isPresent()) {
+        throw DamagedException.corrupt(Keys.namespace(name), "it is not a namespace's record");
+      }
+      return stored;
     } catch (FirthException e) {
       throw DamagedException.from(Keys.namespace(name), e);
     }
