@@ -1,6 +1,6 @@
 # Review of the tests that changed for 0.5.0
 
-A reader who wrote none of the fixes read the changes to existing tests and checkers since 0.4.0 (931da8ef), and asked whether each is as strict as before.
+A reader who wrote none of the fixes read the changes to existing tests and checkers from 0.4.0 (931da8ef) to 18f4c663, and asked whether each is as strict as before.
 No fault test of 0.4.0 got a wider time limit, a lighter load, or other seeds. Five checks had become weaker. All five are strict again, and pass.
 
 ## Made strict again
