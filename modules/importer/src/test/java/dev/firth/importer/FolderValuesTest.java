@@ -10,6 +10,7 @@ import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.text.ReadOptions;
 import dev.firth.store.MemoryStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -65,6 +66,29 @@ class FolderValuesTest {
             .hasMessageContainingAll("day=3", "--ignore-folder-columns");
       }
     }
+  }
+
+  @Test
+  void aRowThatDisagreesIsABadRowOnlyAfterOneThatAgrees() throws IOException {
+    byte[] csv = "id,note,day\n1,x,15\n2,y,1\n3,z,15\n".getBytes(UTF_8);
+    byte[] json =
+        "{'id':1,'note':'x','day':15}\n{'id':2,'day':1}\n{'id':3,'note':'z','day':15}\n"
+            .replace('\'', '"')
+            .getBytes(UTF_8);
+    byte[] good = rows("plain", "id,note,day\n1,x,15\n3,z,15\n".getBytes(UTF_8));
+    for (byte[] content : List.of(csv, json, rows("plain", csv))) {
+      Sample.Sorted sorted = sorted("day=15", content);
+
+      assertThat(sorted.good()).isEqualTo(ByteBuffer.wrap(good));
+      assertThat(sorted.bad()).singleElement().asString().contains("folder");
+      assertThatThrownBy(() -> sorted("day=16", content))
+          .hasMessageContaining("--ignore-folder-columns");
+    }
+  }
+
+  private Sample.Sorted sorted(String folder, byte[] content) throws IOException {
+    return new Sample(top.resolve(folder), content, ReadOptions.NONE)
+        .sorted(COLUMNS, Long.MAX_VALUE, 10);
   }
 
   @Test

@@ -88,6 +88,12 @@ public final class TextRows {
     return RowBytes.littleEndian(view().duplicate().position(lastRowAt));
   }
 
+  /** Takes back the row just added. */
+  public void removeLastRow() {
+    kept = lastRowAt;
+    rowCount--;
+  }
+
   /** The encoded size of the rows gathered. */
   public int bytes() {
     return kept;

@@ -2,6 +2,7 @@ package dev.firth.importer.input;
 
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.TextRows;
+import dev.firth.rows.format.BadValue;
 import dev.firth.rows.format.ColumnBatch;
 import dev.firth.rows.format.Field;
 import dev.firth.rows.text.RowParser;
@@ -90,7 +91,12 @@ public final class RowFeed {
       midRow = false;
     }
     if (rowCheck != null && rowCheck.checksRows()) {
-      rowCheck.check(row(), rows.lastRow());
+      try {
+        rowCheck.check(row(), rows.lastRow());
+      } catch (BadValue bad) {
+        rows.removeLastRow();
+        throw bad;
+      }
     }
     count++;
     if (isFull.test(rows)) {

@@ -51,6 +51,9 @@ public final class FileColumns implements RowFeed.RowCheck {
   /** By position, the columns that both the file and a folder have. */
   private final NavigableMap<Integer, Repeated> repeated = new TreeMap<>();
 
+  /** Whether a row has had the folders' values. */
+  private boolean agreed;
+
   /** A folder's value in the row format, or null if it stands for none. */
   private record Repeated(Folder folder, @Nullable ByteBuffer value) {}
 
@@ -162,7 +165,10 @@ public final class FileColumns implements RowFeed.RowCheck {
     return !repeated.isEmpty();
   }
 
-  /** Refuses a row whose own value differs from its folder's, since either could be meant. */
+  /**
+   * Refuses a row whose own value differs from its folder's. After a row that agrees, it is a bad
+   * row. Before, either could be meant.
+   */
   @Override
   public void check(Field row, ByteBuffer encoded) {
     int at = encoded.position() + RowBytes.bitmapBytes(row.children.length);
@@ -173,6 +179,11 @@ public final class FileColumns implements RowFeed.RowCheck {
           && !(present
               ? encoded.slice(at, end - at).equals(value)
               : Spelling.isNull(requireNonNullElse(folder.value(), "")))) {
+        if (agreed) {
+          throw new BadValue(
+              row.children[column],
+              "it differs from the folder's value, which earlier rows have. If the row is right, give --ignore-folder-columns");
+        }
         throw new FirthException(
             ErrorCode.INVALID,
             "Column '%s' of %s has another value in the file than in its folder's name. To take the file's, give --ignore-folder-columns"
@@ -180,6 +191,7 @@ public final class FileColumns implements RowFeed.RowCheck {
       }
       at = end;
     }
+    agreed = true;
   }
 
   /** Adds the way out to the refusal of a column that the table lacks. */
