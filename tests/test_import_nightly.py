@@ -201,6 +201,35 @@ def test_a_moved_file_is_not_taken_for_new_but_its_lookalike_is(
     assert numbers(cluster, table) == [0, 1]
 
 
+def test_a_file_that_was_mended_after_its_plan_is_known_when_moved(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    job = table, str(tmp_path), "--new-files"
+    arrive(tmp_path, 0)
+    cluster.firth("import", "plan", *job)
+    (tmp_path / "0.csv").write_text("day,n\nmon,100\n")
+    assert "Resuming" in cluster.firth("import", *job).stderr
+    (tmp_path / "0.csv").rename(tmp_path / "done.csv")
+
+    assert "done.csv" in refusal(cluster, "import", *job)
+
+
+def test_equal_files_under_other_folder_values_are_each_loaded_once(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    nightly = "import", table, str(tmp_path), "--new-files", "--skip-changed"
+    first, second = tmp_path / "robot=r1", tmp_path / "robot=r2"
+    arrive(first, 0)
+    cluster.firth(*nightly)
+    shutil.copytree(first, second)
+    cluster.firth(*nightly)
+    (first / "0.csv").rename(first / "done.csv")
+    shutil.copy2(second / "0.csv", tmp_path / "kept.csv")
+    cluster.firth(*nightly)
+
+    assert sorted(cluster.read(table, 0)["robot"].to_pylist()) == ["r1", "r2"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a new file")
 @pytest.mark.parametrize("how", ["copied", "moved on the store", "streamed"])
 def test_a_file_whose_rows_the_table_has_is_not_loaded_again(

@@ -57,6 +57,10 @@ final class LoadedInputs {
     return answer.open();
   }
 
+  Set<InputFile> loaded() {
+    return loaded;
+  }
+
   boolean anyLoaded() {
     return !loaded.isEmpty();
   }

@@ -33,6 +33,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -160,9 +161,16 @@ public final class Planner {
       throws IOException {
     List<InputFile> files = had.onlyNew(job.load().skipChanged(), notes);
     List<InputFile> sampled = FileSamples.addTo(files, inputs);
-    return sampled.equals(files)
-        ? files
-        : new LoadedInputs(client, job.table(), sampled).onlyNew(job.load().skipChanged(), notes);
+    if (sampled.equals(files)) {
+      return files;
+    }
+    List<InputFile> sought = FileSamples.toLookUp(sampled, had.loaded(), job.read());
+    Set<String> unknown =
+        new LoadedInputs(client, job.table(), sought)
+            .onlyNew(job.load().skipChanged(), notes).stream()
+                .map(InputFile::uri)
+                .collect(Collectors.toSet());
+    return sampled.stream().filter(file -> unknown.contains(file.uri())).toList();
   }
 
   /** An import that cannot be resumed leaves its place to the next number. */
@@ -295,7 +303,8 @@ public final class Planner {
       ExistingTable table = new ExistingTable(job.table(), metadata(client, job.table()));
       if (job.load().mode() == Load.Mode.PLAIN) {
         table.requireNoEarlierImport();
-        new LoadedInputs(client, job.table(), files).requireAllNew();
+        new LoadedInputs(client, job.table(), FileSamples.toLookUp(files, Set.of(), job.read()))
+            .requireAllNew();
       }
       table.requireAsDescribed(job, existing.get());
       readers.tryOut(files, existing.get());
@@ -371,7 +380,7 @@ public final class Planner {
                 .formatted(earlier.id(), left.size(), left.getFirst().uri()));
       }
     }
-    List<InputFile> mended = pinned.changed(files);
+    List<InputFile> mended = FileSamples.addTo(pinned.changed(files), inputs);
     if (!mended.isEmpty()) {
       bulk.amendInputs(pinned.with(mended).json());
       notes.accept(

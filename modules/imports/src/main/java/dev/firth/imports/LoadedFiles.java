@@ -135,7 +135,7 @@ final class LoadedFiles {
                     : Futures.done())
                 .thenCompose(
                     _ -> clears ? stored.clear(record.next()) : completedFuture(record.next()))
-                .thenCompose(next -> stored.add(next, files))
+                .thenCompose(next -> stored.add(next, planned.recorded(plan.request())))
                 .thenCompose(
                     next ->
                         stored.put(next).thenApply(to -> Optional.of(new RecordSwap(from, to))));

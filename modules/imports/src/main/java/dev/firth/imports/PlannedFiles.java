@@ -7,10 +7,12 @@ import dev.firth.imports.loaded.SourceFile;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -35,12 +37,21 @@ final class PlannedFiles {
   private HashedFiles named = HashedFiles.NONE;
   private HashedFiles byContent = HashedFiles.NONE;
 
-  private record Page(HashedFiles named, HashedFiles byContent) {
+  /** These are recorded, but refuse no commit, since files with other rows can share them. */
+  private HashedFiles shared = HashedFiles.NONE;
+
+  private record Page(HashedFiles named, HashedFiles byContent, HashedFiles shared) {
     static Page of(List<SourceFile> files) {
+      Set<SourceFile> seen = new HashSet<>();
       return new Page(
           HashedFiles.of(files),
           HashedFiles.of(
-              files.stream().flatMap(file -> file.byContent().stream()).distinct().toList()));
+              files.stream().flatMap(f -> f.byContent().stream()).filter(seen::add).toList()),
+          HashedFiles.of(
+              files.stream()
+                  .flatMap(f -> f.underAnyFolders().stream())
+                  .filter(seen::add)
+                  .toList()));
     }
   }
 
@@ -68,6 +79,11 @@ final class PlannedFiles {
       read = read.thenCompose(_ -> files.add(inputs, page, remembered));
     }
     return read.thenApply(_ -> files);
+  }
+
+  /** What its commit adds to the table's record. */
+  HashedFiles recorded(PlanRequest request) {
+    return all(request).followedBy(shared);
   }
 
   HashedFiles all(PlanRequest request) {
@@ -111,6 +127,7 @@ final class PlannedFiles {
               pageByFirstFile.put(named.size(), page);
               named = named.followedBy(more.named());
               byContent = byContent.followedBy(more.byContent());
+              shared = shared.followedBy(more.shared());
             });
   }
 

@@ -42,6 +42,17 @@ public record SourceFile(String name, String version, String sample) {
         : Optional.of(new SourceFile("* " + version + " " + sample, ""));
   }
 
+  /** As {@link #byContent}, but shared with equal files under other folders. */
+  public Optional<SourceFile> underAnyFolders() {
+    return new SourceFile(name, version, contentOf(sample)).byContent();
+  }
+
+  /** The part of a sample that does not depend on the file's folders. */
+  public static String contentOf(String sample) {
+    int slash = sample.indexOf('/');
+    return slash < 0 ? sample : sample.substring(0, slash);
+  }
+
   /** The files that a plan's array of inputs names, each once. It parses one part's at a time. */
   public static List<SourceFile> inInputs(byte[] array) throws IOException {
     Map<String, SourceFile> files = new LinkedHashMap<>();
