@@ -124,6 +124,9 @@ final class BundleRacesStoriesTest {
     story.faults.pause(coordinator.pulseLoop(), FOREVER);
     story.world.run(600);
 
+    String log = "logs/" + stage.idOf(coordinator);
+    List<String> segments = story.rig.store().keysUnder(log);
+
     // The proposal gets through, and the rows that follow its answer are late.
     story.rig.network().stall(stage.third.name(), coordinator.name(), 100);
     stage.sendToThirdAlone("alone");
@@ -131,6 +134,8 @@ final class BundleRacesStoriesTest {
     story.rig.network().stall(coordinator.name(), stage.third.name(), 700);
     // The rows must come before the owner gives them up, or reads the verdict.
     story.faults.hold(request -> request.writes() && request.key().startsWith("verdicts/"), 1_000);
+    // Heirs fence only the owners that a note in the coordinator's log names.
+    story.until(() -> !segments.containsAll(story.rig.store().keysUnder(log)));
     story.freeze(stage.idOf(coordinator));
     story.world.run(3_000);
 
