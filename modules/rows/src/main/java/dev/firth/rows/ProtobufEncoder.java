@@ -132,6 +132,8 @@ final class ProtobufEncoder {
       Values.putNumber(column, whole, out);
     } else if (column.kind == Kind.FLOAT) {
       Values.putNearest(column, number.doubleValue(), out);
+    } else if (Values.isExact(column) && number.doubleValue() % 1 == 0) {
+      Values.putExact(column, new BigDecimal(number.doubleValue()), out);
     } else {
       Values.putFloating(column, number.doubleValue(), out);
     }

@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.iceberg.data.Record;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -148,6 +149,24 @@ class ProtobufRowsTest {
     assertThat(read(schema, body.toByteArray(), true))
         .map(row -> IntStream.range(0, row.size()).mapToObj(row::get).toList())
         .isEqualTo(sent);
+  }
+
+  @Test
+  void aWholeDoubleFillsALongThatHoldsIt() throws IOException {
+    Types.ListType longs = Types.ListType.ofOptional(3, Types.LongType.get());
+    RowSchema table =
+        described(
+            Layouts.of(Types.NestedField.optional(2, "scan", longs)),
+            WriteRules.UNKNOWN_FIELDS,
+            "rescue");
+    String whole = "key: 'k' scan: [3, 1.8e18, 1152921504606846976, -9223372036854775808]";
+
+    assertThat(read(table, message(table, whole).toByteArray(), false).getFirst().getField("scan"))
+        .isEqualTo(List.of(3L, 1_800_000_000_000_000_000L, 1L << 60, Long.MIN_VALUE));
+    for (String misfit : List.of("0.5", "9223372036854775808", "1e300", "inf", "nan")) {
+      byte[] body = message(table, "key: 'k' scan: " + misfit).toByteArray();
+      assertThatThrownBy(() -> read(table, body, false)).hasMessageContaining("scan");
+    }
   }
 
   @Test
