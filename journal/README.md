@@ -129,6 +129,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Three true repeats are refused, and a refused write can add columns](bugs/repeats-that-cannot-be-compared.md)
 - [A robot that trusted `written(key, ids)` lost rows](bugs/written-by-ids-alone.md)
 - [An old writer's `written` answered from the next table of its name](bugs/written-from-next-table.md)
+- [Other protobuf rows pass for a duplicate](bugs/duplicate-by-the-old-reading.md)
 
 ## Failure detection and takeover
 
@@ -503,6 +504,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A corrupt namespace record stopped its tables' listing, and could not be set again](bugs/corrupt-namespace.md)
 - [A damaged node that had been given up blocked every erasure](bugs/given-up-node-blocked-erasures.md)
 - [A reader could see a version whose loss would go unnoticed](bugs/served-before-its-mark.md)
+- [A namespace whose record was `{}` read as dropped](bugs/empty-namespace-record.md)
 
 ## Imports
 
@@ -635,6 +637,10 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A report of 32 files of 21 kB ended a node](bugs/reported-pages-exhaust-the-heap.md)
 - [fastparquet's categories made Spark fail on an imported table](bugs/runs-without-padding.md)
 - [A rerun of `firth write` doubled its rows](bugs/write-rerun-beside-own-ids.md)
+- [A mended file was loaded again after a move](bugs/import-mended-file-moved.md)
+- [An import makes columns whose names engines reserve](bugs/import-reserved-names.md)
+- [A line torn in a folder's column stopped the job](bugs/import-torn-folder-cell.md)
+- [Another robot's equal file was taken for a moved one](bugs/import-twin-taken-for-moved.md)
 
 ## Clients and ways to write
 
@@ -692,6 +698,14 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [On a full disk, one refused write held up a whole spool](bugs/spool-refusal-on-full-disk.md)
 - [A spool called a stored write refused](bugs/spool-refused-stored-write.md)
 - [After a restart, a spool's flush succeeded though writes had been set aside](bugs/spool-restart-hid-losses.md)
+- [The story of the fence sometimes had no fence](bugs/fence-story-without-a-fence.md)
+- [A new owner took writes behind rows that were already late](bugs/late-tail-let-writes-in.md)
+- [A large whole `double` no longer filled a `long`](bugs/protobuf-whole-double.md)
+- [A held spool file keeps a full disk full (open)](bugs/spool-held-file-keeps-room.md)
+- [A held spool file sent its acknowledged writes again](bugs/spool-held-file-resent.md)
+- [Python's spool forgot damage in a held file](bugs/spool-held-file-slot.md)
+- [Python's `refused()` failed on a frame with NaN beside a large integer](bugs/spool-refused-gaps.md)
+- [Python's spool called a stored frame refused after a column was added](bugs/spool-stored-gaps.md)
 
 ## Followers and Kafka
 
@@ -806,6 +820,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A sender over its rate was refused only after the work was done](bugs/rate-checked-after-the-work.md)
 - [`firth scan` failed on a condition on a required UUID or double](bugs/scan-lost-a-conditions-column.md)
 - [`firth scan` skipped files in a table partitioned by truncated integers](bugs/scan-skipped-truncated-integers.md)
+- [A write under a rate limit never gets its refusal](bugs/limited-write-never-refused.md)
+- [A woken node undoes revocations that follow giving `access` up](bugs/paused-node-undoes-revocations.md)
 
 ## Tests and benchmarks
 

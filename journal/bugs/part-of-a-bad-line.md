@@ -9,3 +9,5 @@
 **Cost:** a line that ends in a comma is now one bad row, where it was a good row and a bad one. The retry of such a write of 0.4.0 is compared [as that release read it](../decisions/protobuf-straight-to-rows.md).
 
 **Test:** `ConversionTest.noPartOfALineWithAStrayBracePassesForAGoodRow` puts a brace at each place outside the strings. It fails on 0.4.0.
+
+**Still open:** the test of this fix found that a stray `}{` lets the start of its line pass as a good row, in 2 of 900 damaged bodies. No test shows it.

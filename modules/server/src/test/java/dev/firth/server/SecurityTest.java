@@ -8,6 +8,7 @@ import static dev.firth.server.TestCluster.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import dev.firth.client.FirthClient;
@@ -52,6 +53,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The table has one bucket, so one of the two nodes forwards whatever it lets in. */
 @Timeout(60)
@@ -353,6 +355,27 @@ class SecurityTest {
       assertThat(Duration.ofNanos(System.nanoTime() - startNs))
           .isGreaterThan(Duration.ofSeconds(2));
     }
+  }
+
+  @Test
+  @ExpectedToFail("Comparing it with a first try spends its rate, and the refusal is counted again")
+  void aWriteForADroppedColumnIsRefusedThoughItTakesItsWholeRate() throws Exception {
+    cluster.createTable("fleet.narrowed", 1);
+    cluster.addColumn("fleet", "narrowed", "note");
+    cluster.changeSchema(
+        "fleet",
+        "narrowed",
+        schema ->
+            schema.findParents("name").stream()
+                .filter(field -> field.path("name").asText().equals("note"))
+                .forEach(field -> ((ObjectNode) field).put("id", 101).put("name", "other")));
+    String token = TOKENS.mint(Set.of(WRITE), List.of("*"), "old", Instant.now().plusSeconds(600));
+    limit("old", 1);
+    String row =
+        TestCluster.row("old", 1).replace("}", ", \"note\": \"" + "x".repeat(1_000) + "\"}");
+
+    assertThat(cluster.write(0, "fleet.narrowed", "old:1", row, bearer(token)).status())
+        .isEqualTo(400);
   }
 
   @Test

@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many nodes on one manual loop, with a store that takes 200 ms. */
 class SharedRulesTest {
@@ -123,6 +124,18 @@ class SharedRulesTest {
     store.delete(List.of(Marks.PREFIX + SharedRules.KEY)).join();
     loop.await(unaware.start());
     assertThat(loop.await(revoke(1, "r3")).revocations()).hasSize(lost ? 1 : 2);
+  }
+
+  @Test
+  @ExpectedToFail("A new record counts from 0, so the rules that were given up look newer")
+  void aNodeThatSleptWhileTheRulesWereGivenUpUndoesNoNewRevocation() {
+    SharedRules paused = add("paused");
+    damageAfterTwoRevocations(true);
+    store.delete(List.of(Marks.PREFIX + SharedRules.KEY)).join();
+    add("new");
+    loop.await(revoke(1, "r3"));
+
+    assertThat(loop.await(paused.current()).revocations()).map(Revocation::name).contains("r3");
   }
 
   @Test
