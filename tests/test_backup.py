@@ -88,9 +88,6 @@ def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how
             client.close()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="A writer compares only offsets"
-)
 def test_a_writer_notices_a_restore_though_its_offsets_are_refilled(tmp_path: Path) -> None:
     with dev_cluster(tmp_path, nodes=1) as cluster, firth.Client(cluster.url) as client:
         client.create_table("test.lost", pa.schema({"robot": pa.string()}), key="robot")
@@ -108,6 +105,8 @@ def test_a_writer_notices_a_restore_though_its_offsets_are_refilled(tmp_path: Pa
             client.writer("test.lost").write({"robot": "r"}).result()
             with pytest.raises(firth.FirthError, match="gone back"):
                 writer.write({"robot": "r"}).result()
+            with pytest.raises(firth.FirthError, match="gone back"):
+                writer.flush()
 
 
 @pytest.mark.xfail(

@@ -71,7 +71,8 @@ def test_clones_of_a_spool_send_its_writes_once_and_each_their_own(
         with online.spooled_writer(table, clone) as writer:
             writer.write(row(seq))
             writer.flush()
-        assert {path.name for path in (clone / table).iterdir()} == {"cursor", "index"}
+        left = {path.name for path in (clone / table).iterdir()}
+        assert left == {"acknowledged", "cursor", "index"}
 
     assert written(cluster, table) == [0, 1, 2, 3, 4]
 

@@ -107,6 +107,7 @@ class Cluster:
                 if response.status != http.HTTPStatus.SWITCHING_PROTOCOLS:
                     self.nodes.shun(dial.url)
                     raise _failure(response.status, response.read())
+            self.nodes.run = response.getheader("Firth-Run", "")
             upgraded: socket.socket = dial.connection.sock
             dial.connection.sock = None
             return dial.url, upgraded, time.monotonic() - sent_at

@@ -63,6 +63,8 @@ class Nodes:
         self._probed_in_vain = False
         self._probe_at = 0.0
         self._cluster_tag: str | None = None
+        # As the latest stream was told it. No value outlasts a stop of every node.
+        self.run = ""
 
     def heard(self, response: http.client.HTTPResponse) -> None:
         """Takes the cluster's tag from the answer to a request that had `proof`'s headers."""

@@ -7,10 +7,10 @@ from typing import Any
 
 from firth._errors import FirthError, from_json, unavailable
 from firth._ids import WriteIds
-from firth._offsets import OffsetWatch
 from firth._outcomes import Outcomes
 from firth._receipt import Part, Receipt, RescuedRow
 from firth._repeats import Repeats
+from firth._restores import RestoreWatch
 from firth._rows import DictConverter
 from firth._stream import Stream
 from firth._table import Table
@@ -36,7 +36,7 @@ class Pipeline:
     """
 
     def __init__(
-        self, table: Table, outcomes: Outcomes, ids: WriteIds, offsets: OffsetWatch
+        self, table: Table, outcomes: Outcomes, ids: WriteIds, restores: RestoreWatch
     ) -> None:
         self._ids = ids
         self._table = table
@@ -67,7 +67,7 @@ class Pipeline:
         self._failures = 0
         self._last_trouble = "no answer"
         self._epochs: dict[int, int] = {}
-        self._offsets = offsets
+        self._restores = restores
         self._may_move = False
         self._thread = threading.Thread(target=self._run, name="firth-pipeline", daemon=True)
         self._thread.start()
@@ -259,7 +259,7 @@ class Pipeline:
             for bad in answer.get("bad_rows", ())
         )
         write = self._sent.popleft()
-        went_back = self._offsets.check(self._table.uuid, write.id, parts)
+        went_back = None if write.compare_only else self._restores.check(write, parts)
         write.end(went_back or Receipt(write.id, parts, bad_rows))
 
     def _watch(self) -> None:
@@ -292,7 +292,8 @@ class Pipeline:
                     return
                 node = self._preferred_node()
                 self._follow_restore(self._table.converter)
-                self._stream = Stream(self._table, node, self._waiting[0].form, self._deliver)
+                form, latest = self._waiting[0].form, self._restores.latest
+                self._stream = Stream(self._table, node, form, self._deliver, latest)
             if not self._sent:
                 self._heard_at = time.monotonic()
             write = self._waiting[0]

@@ -9,6 +9,7 @@ from typing import Any
 
 from firth import _messages
 from firth._errors import FirthError, unavailable
+from firth._latest import LatestWrites
 from firth._nodes import NETWORK_ERRORS
 from firth._table import Table
 
@@ -23,6 +24,7 @@ class Stream:
 
     It goes to the wanted node, or to another that answers sooner. `deliver` gets an empty message
     when it opens, the JSON of each of the node's messages, and a FirthError when it ends.
+    It sends nothing until `latest` has been checked, since a repeat could hide a loss.
     """
 
     def __init__(
@@ -31,6 +33,7 @@ class Stream:
         wanted: str | None,
         form: _messages.Form,
         deliver: Callable[["Stream", Any], None],
+        latest: LatestWrites | None = None,
     ) -> None:
         self.wanted = wanted
         self.url: str | None = None
@@ -38,6 +41,7 @@ class Stream:
         self._form = form
         self._table = table
         self._deliver = deliver
+        self._latest = latest
         # A batch is encoded only when the socket has taken all before it.
         self._queued: deque[Iterable[bytes | memoryview]] = deque()
         self._pieces = deque([memoryview(_messages.opening(table.name, table.uuid, form))])
@@ -80,6 +84,8 @@ class Stream:
                 cluster = self._table.cluster
                 self.url, connection, self.round_trip_s = cluster.upgrade(self.wanted, _PROTOCOL)
                 with connection:
+                    if self._latest:
+                        self._latest.check_in(cluster.nodes.run, self._table)
                     self._serve(connection)
         except FirthError as error:
             self._deliver(self, error)

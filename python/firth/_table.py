@@ -82,6 +82,12 @@ class Table:
             return False
         return bool(answer["written"][0])
 
+    def has(self, bucket: int, write_id: str) -> bool:
+        """Whether it has a write that this bucket once took, though a restore undid a doubling."""
+        buckets = self._buckets
+        body = {"bucket": bucket % buckets, "buckets": buckets, "ids": [write_id]}
+        return bool(self.cluster.call("POST", f"{self.path}/written", body)["written"][0])
+
     def require_writable(self, unused_id: str) -> None:
         """Sends a write of no rows, which fails only if the link, the token or the table does."""
         self.post(unused_id, b"")
@@ -128,6 +134,7 @@ class Table:
 
     def _take(self, description: Any) -> None:
         schema = self._same(description)["schema"]
+        self._buckets: int = description["buckets"]
         rules = description.get("rules", {})
         # Whether the table adds or rescues what does not fit, and whether it ever may have.
         self.takes_misfits = any(rules.get(name, "refuse") != "refuse" for name in _MISFIT_RULES)

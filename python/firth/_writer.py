@@ -12,10 +12,11 @@ from firth import _exit
 from firth._errors import FirthError, unavailable
 from firth._frames import as_arrow
 from firth._ids import WriteIds, require_valid
-from firth._offsets import OffsetWatch
+from firth._latest import LatestWrites
 from firth._outcomes import Failures, Outcomes, Pending
 from firth._pipeline import Pipeline
 from firth._receipt import Receipt
+from firth._restores import RestoreWatch
 from firth._rows import Rows, listed
 from firth._table import Table
 from firth._write import Write
@@ -46,7 +47,8 @@ class Writer:
         self._process = os.getpid()
         self._closed = False
         self._outcomes = Outcomes(self._told)
-        self._pipeline = Pipeline(table, self._outcomes, self._ids, OffsetWatch())
+        restores = RestoreWatch(LatestWrites(table.uuid))
+        self._pipeline = Pipeline(table, self._outcomes, self._ids, restores)
         _exit.close_at_exit(self.close)
 
     @property

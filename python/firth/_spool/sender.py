@@ -6,15 +6,17 @@ import threading
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import takewhile
 
 from firth._cluster import Cluster
 from firth._errors import FirthError, invalid
 from firth._frames import with_gaps_decided
 from firth._ids import WriteIds
-from firth._offsets import OffsetWatch
+from firth._latest import LatestWrites
 from firth._outcomes import Outcomes
 from firth._pipeline import Pipeline
 from firth._receipt import Receipt
+from firth._restores import RestoreWatch
 from firth._spool import stored
 from firth._spool.segment import Record
 from firth._spool.spool import Spool
@@ -74,7 +76,7 @@ class Sender:
         self._cluster.compress = True
         self._name = table
         self._ids = ids
-        self._offsets = OffsetWatch(self._report_loss)
+        self._restores = RestoreWatch(LatestWrites.load(spool.acknowledged), self._report_loss)
         self._settled = 0
         self._work = _Bell()
         self._hurry = _Bell()
@@ -114,8 +116,8 @@ class Sender:
         self.trouble = None
         self._ids.fit(table.first_seen_buckets)
         self._spool.rewind()
-        self._offsets = self._offsets.successor()
-        pipeline = Pipeline(table, Outcomes(lambda _: None), self._ids, self._offsets)
+        self._restores = self._restores.successor(table.uuid)
+        pipeline = Pipeline(table, Outcomes(lambda _: None), self._ids, self._restores)
         try:
             self._send_all(table, pipeline)
         finally:
@@ -128,7 +130,10 @@ class Sender:
         window: deque[_Sent] = deque()
         size = 0
         while not self._stopped:
-            while window and (window[0].outcome or not window[0].record.intact):
+            ended = list(takewhile(lambda sent: sent.outcome or not sent.record.intact, window))
+            if ended:
+                self._spool.save_acknowledged(self._restores.latest.save())
+            for _ in ended:
                 size -= len(window[0].record.data)
                 self._settle(window.popleft(), table, pipeline)
             has_room = len(window) < _WINDOW_WRITES and size < _WINDOW_BYTES

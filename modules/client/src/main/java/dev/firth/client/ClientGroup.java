@@ -58,7 +58,7 @@ public final class ClientGroup implements AutoCloseable {
         new FirthClient(
             api,
             tables,
-            new Outbox(session, settings.maxInFlightBytes(), new OffsetWatch(null)),
+            new Outbox(session, settings.maxInFlightBytes(), new RestoreWatch(null)),
             writer,
             (spool, table) -> newSender(spool, table, writer, token),
             closed -> {
@@ -82,7 +82,7 @@ public final class ClientGroup implements AutoCloseable {
         spool,
         table,
         settings.giveUpAfter(),
-        (patience, offsets) -> {
+        (patience, restores) -> {
           Api api = new Api(http, nodes, token, patience);
           KnownTable known = tables.find(table, api);
           // While the link was down, the table may have been replaced, and so may the nodes.
@@ -92,7 +92,7 @@ public final class ClientGroup implements AutoCloseable {
           return new TableWriter(
               known,
               api,
-              new Outbox(session, settings.maxInFlightBytes(), offsets),
+              new Outbox(session, settings.maxInFlightBytes(), restores),
               new WriteIds(writer));
         });
   }

@@ -12,6 +12,8 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -157,6 +159,19 @@ final class KnownTable {
     JsonNode map = api.get(path() + "/buckets");
     requireSame(map.path("uuid").asText());
     return map.path("buckets");
+  }
+
+  /** Which of these IDs a bucket knows, in whichever table has the name now. */
+  List<Boolean> used(Api api, int bucket, int buckets, List<String> ids) {
+    List<Boolean> used = new ArrayList<>(ids.size());
+    api.call("POST", path() + "/written", Map.of("bucket", bucket, "buckets", buckets, "ids", ids))
+        .path("written")
+        .forEach(answer -> used.add(answer.asBoolean()));
+    return used;
+  }
+
+  UUID uuid() {
+    return layout.table().uuid();
   }
 
   String path() {

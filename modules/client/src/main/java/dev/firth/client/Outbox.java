@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a client's callers hand writes to its I/O thread, and wait for room or for the end. */
 final class Outbox {
-  final OffsetWatch offsets;
+  final RestoreWatch restores;
 
   private final Session session;
   private final long maxBytes;
@@ -25,8 +25,8 @@ final class Outbox {
   private boolean disconnected;
   private Failures failures = new Failures();
 
-  Outbox(Session session, long maxBytes, OffsetWatch offsets) {
-    this.offsets = offsets;
+  Outbox(Session session, long maxBytes, RestoreWatch restores) {
+    this.restores = restores;
     this.session = session;
     this.maxBytes = maxBytes;
   }

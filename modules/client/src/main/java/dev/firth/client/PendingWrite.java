@@ -22,6 +22,7 @@ final class PendingWrite implements Write.Listener, Source {
   private final Api api;
   private final Outbox outbox;
   private final String id;
+  private final long madeAtNanos = System.nanoTime();
   private TableLayout tried;
 
   /** The rows as they are sent. Exactly one of the two is set. */
@@ -142,8 +143,14 @@ final class PendingWrite implements Write.Listener, Source {
   }
 
   @Override
+  public boolean mayBeSentIn(String run) {
+    return outbox.restores.latestIn(table.uuid()).isCheckedIn(run, table, api);
+  }
+
+  @Override
   public void acknowledged(Write write, List<Answer.Ack> acks) {
-    Answer.Refusal wentBack = outbox.offsets.check(table, id, write.number(), acks);
+    Answer.Refusal wentBack =
+        outbox.restores.check(table.uuid(), id, write.number(), madeAtNanos, acks);
     if (wentBack != null) {
       refused(write, wentBack);
       return;

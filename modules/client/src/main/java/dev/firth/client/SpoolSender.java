@@ -36,11 +36,11 @@ final class SpoolSender {
 
   private final Spool spool;
   private final String table;
-  private final BiFunction<Duration, OffsetWatch, TableWriter> connect;
+  private final BiFunction<Duration, RestoreWatch, TableWriter> connect;
   private final Semaphore work = new Semaphore(0);
   private final Semaphore hurry = new Semaphore(0);
   private Duration patience;
-  private OffsetWatch offsets = new OffsetWatch(this::reportLoss);
+  private RestoreWatch restores = new RestoreWatch(this::reportLoss);
   private long settled;
   private Failures refusals = new Failures();
   private volatile @Nullable TableLayout layout;
@@ -56,11 +56,12 @@ final class SpoolSender {
       Spool spool,
       String table,
       Duration patience,
-      BiFunction<Duration, OffsetWatch, TableWriter> connect) {
+      BiFunction<Duration, RestoreWatch, TableWriter> connect) {
     this.spool = spool;
     this.table = table;
     this.patience = patience;
     this.connect = connect;
+    restores.load(spool.inheritedAcknowledged());
     FirthException inherited = spool.inheritedFailure();
     if (inherited != null) {
       refusals.add(inherited);
@@ -135,8 +136,8 @@ final class SpoolSender {
   }
 
   private void attempt() throws IOException {
-    offsets = offsets.successor();
-    TableWriter writer = connect.apply(patience, offsets);
+    restores = restores.successor();
+    TableWriter writer = connect.apply(patience, restores);
     try {
       writer.requireWritable();
       trouble = null;
@@ -156,7 +157,11 @@ final class SpoolSender {
     long bytes = 0;
     while (!stopped) {
       layout = writer.layout();
-      while (!window.isEmpty() && window.element().outcome().isDone()) {
+      long ended = window.stream().takeWhile(sent -> sent.outcome().isDone()).count();
+      if (ended > 0) {
+        spool.saveAcknowledged(restores.save(writer.layout().table().uuid()));
+      }
+      for (; ended > 0; ended--) {
         bytes -= window.element().entry().data().length;
         settle(window.remove(), writer);
       }

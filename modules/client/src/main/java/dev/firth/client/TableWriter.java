@@ -139,12 +139,7 @@ public final class TableWriter {
     List<Boolean> written = new ArrayList<>(ids.size());
     for (int from = 0; from < ids.size(); from += IDS_PER_REQUEST) {
       List<String> some = ids.subList(from, Math.min(ids.size(), from + IDS_PER_REQUEST));
-      api.call(
-              "POST",
-              table.path() + "/written",
-              Map.of("bucket", bucket, "buckets", layout.buckets(), "ids", some))
-          .path("written")
-          .forEach(answer -> written.add(answer.asBoolean()));
+      written.addAll(table.used(api, bucket, layout.buckets(), some));
     }
     // The answers are those of whichever table had the name, and this throws if that is another.
     table.reload(api);

@@ -228,6 +228,7 @@ public final class NodeServer implements AutoCloseable {
     ClusterTag tag =
         new ClusterTag(
             endpoint + " " + environment.store().root(),
+            acquaintances::run,
             // The store rules out made-up tags, which then cost no calls.
             giver ->
                 introductions

@@ -85,7 +85,7 @@ class BackpressureTest {
     new HttpServer(
             router,
             new Upgrades(Map.of(), Map.of(), Introductions.by(threads.protocol(), () -> null)),
-            new ClusterTag("", _ -> CompletableFuture.completedFuture(false)),
+            new ClusterTag("", () -> "", _ -> CompletableFuture.completedFuture(false)),
             gate,
             budget,
             () -> false,

@@ -91,7 +91,29 @@ class ClusterTagTest {
 
   @Test
   void aStreamIsToldItWhenItOpens() throws Exception {
-    URI node = URI.create(own.url(0));
+    assertThat(openStream(own.url(0)))
+        .contains("HTTP/1.1 101 Switching Protocols", Frames.CLUSTER_HEADER + ": " + tag);
+  }
+
+  @Test
+  void nodesThatRunTogetherComeToNameOneRunAndACopyAnother() throws Exception {
+    while (!runAt(own.url(0)).equals(runAt(own.url(1)))) {
+      Thread.sleep(20);
+    }
+    try (TestCluster copy = own.copy()) {
+      assertThat(runAt(copy.url(0))).isNotEqualTo(runAt(own.url(0)));
+    }
+  }
+
+  private static String runAt(String url) throws Exception {
+    return openStream(url).stream()
+        .filter(line -> line.startsWith(Frames.RUN_HEADER))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static List<String> openStream(String url) throws Exception {
+    URI node = URI.create(url);
     try (Socket socket = new Socket(node.getHost(), node.getPort())) {
       socket.setSoTimeout(30_000);
       String request = "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n";
@@ -100,9 +122,7 @@ class ClusterTagTest {
           .write(
               request.formatted(Frames.PATH, node.getAuthority(), Frames.PROTOCOL).getBytes(UTF_8));
       var answer = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
-
-      assertThat(answer.lines().takeWhile(line -> !line.isEmpty()).toList())
-          .contains("HTTP/1.1 101 Switching Protocols", Frames.CLUSTER_HEADER + ": " + tag);
+      return answer.lines().takeWhile(line -> !line.isEmpty()).toList();
     }
   }
 

@@ -67,7 +67,7 @@ class RequestMemoryTest {
     new HttpServer(
             router,
             new Upgrades(Map.of(), Map.of(), Introductions.by(threads.protocol(), () -> null)),
-            new ClusterTag("", _ -> waitForStore()),
+            new ClusterTag("", () -> "", _ -> waitForStore()),
             gate,
             budget,
             () -> false,

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing stops a spool for good, and it reports a loss if and only if there is one. */
 @Timeout(120)
@@ -166,9 +165,6 @@ final class SpoolRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A spool keeps the offsets that it has seen only in memory",
-      withExceptions = AssertionError.class)
   void soAreThoseOfAnEarlierRun() throws Exception {
     try (TestCluster own = new TestCluster(1, null)) {
       own.createTable("t.rerun", 1);

@@ -37,6 +37,12 @@ public final class Frames {
    */
   public static final String CLUSTER_HEADER = "Firth-Cluster";
 
+  /**
+   * Names the cluster's <i>run</i> to a stream that opens. Once every node has stopped, as for a
+   * restore, no earlier value is given again. Otherwise it seldom changes.
+   */
+  public static final String RUN_HEADER = "Firth-Run";
+
   /** Marks the upgrade of a client that has a connection already, and can do without this one. */
   public static final String OPTIONAL_HEADER = "Firth-Optional";
 

@@ -49,6 +49,7 @@ final class FrameSocket implements Link {
   private @Nullable ByteBuffer unsentRows;
   private @Nullable ByteBuffer partialAnswer;
   private String lastOwner = "";
+  private String run = "";
   private boolean pingDue;
   private boolean flushDue;
 
@@ -79,6 +80,11 @@ final class FrameSocket implements Link {
       flushDue = true;
       thread.atEndOfTurn(() -> attempt(this::flush));
     }
+  }
+
+  @Override
+  public String run() {
+    return run;
   }
 
   @Override
@@ -182,10 +188,13 @@ final class FrameSocket implements Link {
     }
     ByteBuffer in = Pipe.join(partialAnswer, pipe.receive());
     upgradeOnceSecure(pipe);
-    if (state == State.UPGRADING && Upgrade.accepted(node, in)) {
-      state = State.OPEN;
-      listener.opened();
-      flushSoon();
+    if (state == State.UPGRADING) {
+      run = Upgrade.runIn(in);
+      if (Upgrade.accepted(node, in)) {
+        state = State.OPEN;
+        listener.opened();
+        flushSoon();
+      }
     }
     while (isOpen() && readAnswer(in)) {}
     partialAnswer = Pipe.keep(in);

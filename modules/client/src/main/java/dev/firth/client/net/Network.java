@@ -34,10 +34,14 @@ public final class Network implements AutoCloseable {
 
   /** A few threads for work that blocks. They exist only while there is some. */
   public static Executor helpers(String name) {
+    return helpers(name, 2);
+  }
+
+  public static Executor helpers(String name, int threads) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
-            2,
-            2,
+            threads,
+            threads,
             5,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),

@@ -17,6 +17,7 @@ final class Upgrade {
   private static final Pattern LENGTH = Pattern.compile("(?im)^content-length: *([0-9]{1,9})");
   private static final Pattern TAG =
       Pattern.compile("(?im)^" + Frames.CLUSTER_HEADER + ": *(\\S+)");
+  private static final Pattern RUN = Pattern.compile("(?im)^" + Frames.RUN_HEADER + ": *(\\S+)");
   private static final String END_OF_HEAD = "\r\n\r\n";
   private static final int LONGEST_BYTES = 64 << 10;
 
@@ -32,6 +33,12 @@ final class Upgrade {
             + (tag == null ? "" : Frames.CLUSTER_HEADER + ": " + tag + "\r\n")
             + (optional ? Frames.OPTIONAL_HEADER + ": 1\r\n" : "")
             + ("Connection: Upgrade\r\nUpgrade: " + Frames.PROTOCOL + END_OF_HEAD));
+  }
+
+  /** The {@link Frames#RUN_HEADER} of a response, which is not consumed. */
+  static String runIn(ByteBuffer in) {
+    Matcher run = RUN.matcher(ISO_8859_1.decode(in.duplicate()));
+    return run.find() ? run.group(1) : "";
   }
 
   /**

@@ -39,6 +39,7 @@ public final class Spool implements Closeable {
   private final long maxBytes;
   private final long segmentBytes;
   private final Cursor cursor;
+  private final Note acknowledged;
 
   /** It also bears the spool's lock. */
   private final RandomAccessFile cursorFile;
@@ -49,6 +50,7 @@ public final class Spool implements Closeable {
   private final List<Segment> segments = new ArrayList<>();
   private final List<Segment> held = new ArrayList<>();
   private @Nullable FirthException inherited;
+  private String inheritedAcknowledged = "";
   private long lastNumber;
 
   /** Java must release a lock to take it again, so this is a second one, on the next byte. */
@@ -69,6 +71,7 @@ public final class Spool implements Closeable {
     this.maxBytes = maxBytes;
     index = new Index(folder.resolve("index"));
     refusals = new Refusals(folder.resolve("refused"));
+    acknowledged = new Note(folder.resolve("acknowledged"));
     segmentBytes = Math.min(SEGMENT_BYTES, maxBytes / LEAST_SEGMENTS);
     cursorFile = new RandomAccessFile(folder.resolve("cursor").toFile(), "rw");
     cursor = new Cursor(cursorFile, folder.resolve("damaged"));
@@ -122,6 +125,7 @@ public final class Spool implements Closeable {
     appendedBytes = segments.stream().mapToLong(segment -> segment.size).sum() - start;
     refusedBytes = refusals.size();
     inherited = refusals.unreported();
+    inheritedAcknowledged = acknowledged.load();
     rewind();
     deleteFinished();
   }
@@ -129,6 +133,16 @@ public final class Spool implements Closeable {
   /** The first failure that an earlier run did not report. */
   public @Nullable FirthException inheritedFailure() {
     return inherited;
+  }
+
+  /** What an earlier run last gave to {@link #saveAcknowledged}, or empty. */
+  public String inheritedAcknowledged() {
+    return inheritedAcknowledged;
+  }
+
+  public synchronized void saveAcknowledged(String writes) {
+    requireOpen();
+    acknowledged.save(writes);
   }
 
   public Refusals refusals() {

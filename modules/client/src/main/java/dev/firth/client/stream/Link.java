@@ -29,6 +29,11 @@ public interface Link {
     void failed(FirthException cause);
   }
 
+  /** The {@link Frames#RUN_HEADER} with which it opened, or empty if there was none. */
+  default String run() {
+    return "";
+  }
+
   /** Takes requests from the listener at the end of this turn. */
   void flushSoon();
 

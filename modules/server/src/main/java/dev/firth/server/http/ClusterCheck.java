@@ -93,7 +93,12 @@ final class ClusterCheck extends ChannelDuplexHandler {
     context.writeAndFlush(refusal).addListener(ChannelFutureListener.CLOSE);
   }
 
-  void addTag(HttpResponse response) {
+  void addTagAndRun(HttpResponse response) {
+    addTag(response);
+    response.headers().set(Frames.RUN_HEADER, tag.run());
+  }
+
+  private void addTag(HttpResponse response) {
     response.headers().set(Frames.CLUSTER_HEADER, tag.own());
   }
 

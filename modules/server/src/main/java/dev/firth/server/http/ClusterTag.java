@@ -7,6 +7,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * What a client takes from its cluster's answers, and shows at the addresses that it has learned,
@@ -18,13 +19,18 @@ import java.util.function.Function;
  */
 public final class ClusterTag {
   private final String prefix;
+  private final Supplier<String> run;
   private final Function<String, CompletableFuture<Boolean>> acquainted;
   private final Set<String> known = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Void> joined = new CompletableFuture<>();
   private volatile String own;
 
   /** Until {@link #joined}, its own tag names only the place. */
-  public ClusterTag(String storePlace, Function<String, CompletableFuture<Boolean>> acquainted) {
+  public ClusterTag(
+      String storePlace,
+      Supplier<String> run,
+      Function<String, CompletableFuture<Boolean>> acquainted) {
+    this.run = run;
     this.acquainted = acquainted;
     prefix = UUID.nameUUIDFromBytes(storePlace.getBytes(UTF_8)) + "/";
     own = prefix;
@@ -43,6 +49,11 @@ public final class ClusterTag {
 
   String own() {
     return own;
+  }
+
+  /** See {@link dev.firth.wire.Frames#RUN_HEADER}. */
+  String run() {
+    return run.get();
   }
 
   boolean isKnown(String tag) {

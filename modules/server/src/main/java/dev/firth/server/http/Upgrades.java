@@ -102,7 +102,7 @@ public record Upgrades(
         .execute(
             () -> {
               if (channel.isActive()) {
-                channel.pipeline().get(ClusterCheck.class).addTag(response);
+                channel.pipeline().get(ClusterCheck.class).addTagAndRun(response);
                 move(channel, upgrade, () -> finish(channel, response, upgrade, caller));
               }
             });

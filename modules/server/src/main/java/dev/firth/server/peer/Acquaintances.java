@@ -12,6 +12,7 @@ import dev.firth.runtime.SharedReads;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -28,18 +29,21 @@ public final class Acquaintances {
   private static final int ASKED_AT_ONCE = 8;
   private static final long TIMEOUT_MS = 1_000;
 
-  private record Known(List<String> incarnations) {}
+  private record Known(List<String> incarnations, String run) {}
 
   private final Loop loop;
   private final Peers peers;
   private final ClusterIdentity identity;
   private final SequencedSet<String> known = new LinkedHashSet<>();
   private final SharedReads<String, Boolean> inquiries = new SharedReads<>(this::inquire);
+  private volatile String run;
 
   public Acquaintances(Loop loop, Peers peers, ClusterIdentity identity) {
     this.loop = loop;
     this.peers = peers;
     this.identity = identity;
+    // The time only keeps a node that joins from changing the others' run.
+    run = HexFormat.of().toHexDigits(System.currentTimeMillis()) + loop.nonce();
     peers.serve(
         OPERATION,
         request -> {
@@ -51,6 +55,14 @@ public final class Acquaintances {
   /** A node that has joined makes itself known at once, in case it or the others soon stop. */
   public CompletableFuture<Void> meet() {
     return Futures.each(some(""), this::exchange);
+  }
+
+  /**
+   * See {@link dev.firth.wire.Frames#RUN_HEADER}. Each process makes a name up, and takes the least
+   * that it hears of. Any thread may call.
+   */
+  public String run() {
+    return run;
   }
 
   /** Whether an incarnation is known here, or to the nodes that are asked. */
@@ -97,10 +109,15 @@ public final class Acquaintances {
   }
 
   private byte[] told() {
-    return Json.write(new Known(List.copyOf(known)));
+    return Json.write(new Known(List.copyOf(known), run));
   }
 
   private void learn(byte[] message) {
-    Json.read(message, Known.class).incarnations().forEach(this::add);
+    Known heard = Json.read(message, Known.class);
+    heard.incarnations().forEach(this::add);
+    if (heard.run().compareTo(run) < 0) {
+      run = heard.run();
+      Futures.logFailure(meet(), "Passing the cluster's run on");
+    }
   }
 }

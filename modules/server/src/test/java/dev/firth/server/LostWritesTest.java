@@ -1,0 +1,107 @@
+package dev.firth.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.firth.client.FirthClient;
+import dev.firth.client.TableWriter;
+import dev.firth.wire.FirthException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A client stays open across a restore, which it cannot tell from its offsets. */
+@Timeout(120)
+final class LostWritesTest {
+  private static final List<Map<String, Object>> OF_MANY_ROBOTS =
+      IntStream.range(0, 40).mapToObj(n -> Map.<String, Object>of("robot", "r" + n)).toList();
+
+  private static TestCluster cluster;
+  private static FirthClient client;
+
+  @BeforeAll
+  static void restore() throws Exception {
+    cluster = new TestCluster(1, null);
+    client = cluster.client(0, null);
+    List<String> losing = List.of("t.refilled", "t.elsewhere", "t.repeated", "t.replaced");
+    for (String name : losing) {
+      cluster.createTable(name, 2);
+      client.table(name).write("kept:1", rowIn(name, 0)).join();
+    }
+    cluster.createTable("t.kept", 2);
+    client.table("t.kept").write("kept:1", rowIn("t.kept", 1)).join();
+    cluster.set("t", "kept", "firth.buckets", "4");
+    client.table("t.kept").write("kept:1", rowIn("t.kept", 1)).join();
+    Map<String, byte[]> backup = cluster.backup();
+    losing.forEach(name -> client.table(name).write("lost:1", rowIn(name, 0)).join());
+    client.table("t.repeated").write("kept:1", rowIn("t.repeated", 0)).join();
+
+    cluster.restore(backup);
+
+    try (FirthClient other = cluster.client(0, null)) {
+      other.table("t.refilled").write(OF_MANY_ROBOTS).join();
+      other.table("t.repeated").write(OF_MANY_ROBOTS).join();
+      other.catalog().dropTable("t.replaced");
+    }
+    cluster.createTable("t.replaced", 2);
+  }
+
+  @AfterAll
+  static void stop() {
+    try {
+      client.close();
+    } catch (FirthException _) {
+      // The tests have looked at the writes that failed.
+    }
+    cluster.close();
+  }
+
+  @Test
+  void theLossIsReportedThoughOthersHaveRefilledTheOffsets() {
+    assertReportedOnce("t.refilled", "next:1", 0);
+  }
+
+  @Test
+  void orTheWriterGoesOnInAnotherBucket() {
+    assertReportedOnce("t.elsewhere", "next:1", 1);
+  }
+
+  @Test
+  void orItHasRepeatedAKeptWriteAndNowRepeatsTheLostOne() {
+    assertReportedOnce("t.repeated", "lost:1", 0);
+  }
+
+  @Test
+  void noneIsReportedForWritesThatTheBackupHas() {
+    assertThat(client.table("t.kept").write(OF_MANY_ROBOTS).join().duplicateRows()).isZero();
+  }
+
+  @Test
+  void norForATableThatWasDropped() {
+    assertThatThrownBy(client.table("t.replaced").write(OF_MANY_ROBOTS)::join)
+        .hasMessageNotContaining("older copy");
+    client.table("t.replaced").write(OF_MANY_ROBOTS).join();
+  }
+
+  private static void assertReportedOnce(String table, String id, int bucket) {
+    TableWriter writer = client.table(table);
+
+    assertThatThrownBy(writer.write(id, rowIn(table, bucket))::join)
+        .hasMessageContainingAll("acknowledged write lost:1", "older copy");
+
+    assertThat(writer.write(id, rowIn(table, bucket)).join().duplicateRows()).isOne();
+    writer.write(OF_MANY_ROBOTS).join();
+  }
+
+  /** A row that is in this bucket of two. */
+  private static List<Map<String, Object>> rowIn(String table, int bucket) {
+    return OF_MANY_ROBOTS.stream()
+        .filter(row -> client.table(table).layout().bucketOf(row.get("robot")) % 2 == bucket)
+        .limit(1)
+        .toList();
+  }
+}
