@@ -22,6 +22,7 @@ from typing import Any
 
 import confluent_kafka as kafka
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from pyarrow import flight
 
@@ -72,6 +73,8 @@ class Flood:
         self.node = cluster.nodes[0]
         self.write_bytes = inputs.MAX_BYTES
         self.outcomes: dict[str, Counter[str]] = defaultdict(Counter)
+        # The table, bucket and offset of each record that a fetch was told is too large.
+        self.oversized: set[tuple[str, int, int]] = set()
         self._token = token()
         self._ends = {TABLE: [0] * BUCKETS, TOPIC: [0] * BUCKETS}
         self._ends_read = threading.Lock()
@@ -85,7 +88,7 @@ class Flood:
             "follow/json": partial(self._follow, "application/x-ndjson"),
             "follow/arrow": partial(self._follow, "application/vnd.apache.arrow.stream"),
             "follow/table": self._follow_table,
-            "follow/kafka": self._fetch,
+            "follow/kafka": lambda: self.fetch(*self._offsets()),
             "call/group": self._group,
             "call/properties": self._properties,
             "call/wide-table": self._wide_table,
@@ -358,12 +361,34 @@ class Flood:
         }
         return contextlib.closing(kafka.Consumer(self._kafka_settings() | settings))
 
-    def _fetch(self) -> str:
-        table, offsets = self._offsets()
+    def fetch(self, table: str, offsets: Mapping[int, int]) -> str:
+        """Reads from these offsets with a Kafka consumer, and adds to `oversized`."""
+        outcome = OK
         with self._consumer() as consumer:
             consumer.assign([kafka.TopicPartition(table, *place) for place in offsets.items()])
-            errors = (record.error() for record in consumer.consume(20_000, 3))
-            return next((error.name() for error in errors if error), OK)
+            for record in consumer.consume(20_000, 3):
+                error, bucket, offset = record.error(), record.partition(), record.offset()
+                if error and error.code() == kafka.KafkaError.MSG_SIZE_TOO_LARGE:
+                    assert bucket is not None
+                    assert offset is not None
+                    self.oversized.add((table, bucket, offset))
+                elif error:
+                    outcome = error.name()
+        return outcome
+
+    def rows_over(self, size: int) -> set[tuple[str, int, int]]:
+        """The table, bucket and offset of each stored row whose text has more bytes."""
+        return {
+            (table, row["_bucket"], row["_offset"])
+            for table in (TABLE, TOPIC)
+            for row in self.catalog()
+            .load_table(table)
+            .scan(selected_fields=("_bucket", "_offset", "text"))
+            .to_arrow()
+            .filter(pc.binary_length(pc.field("text")) > size)
+            .drop_columns("text")
+            .to_pylist()
+        }
 
     def _group(self) -> str:
         """Makes a group with a long note beside each offset, and joins it for 1,000 topics."""

@@ -22,6 +22,8 @@ def test_a_large_write_wastes_at_most_a_hundredth_of_the_heap(memory: str) -> No
     assert flags["G1HeapRegionSize"] <= flags["MaxHeapSize"] / 100
 
 
+# The limit in docs/kafka.md.
+FETCHED_RECORD_BYTES = (1200 << 20) // 40
 LARGEST_WRITES = [
     "write/http/json/gzip/spread",
     "write/http/typed/identity/one-value",
@@ -56,3 +58,14 @@ def test_a_node_of_1200m_outlives_the_largest_requests_of_every_kind_at_once(
         for write in LARGEST_WRITES[1:]:
             take(write)
         flood.check()
+
+        # Whether a fetch has met a row over its limit by now is a race, so one more must meet it.
+        over_limit = flood.rows_over(FETCHED_RECORD_BYTES)
+        table, bucket, offset = place = min(over_limit)
+
+        def refused() -> bool | None:
+            assert flood.fetch(table, {bucket: offset}) == OK
+            return place in flood.oversized or None
+
+        eventually(refused, "a fetch to be refused", 120)
+        assert flood.oversized <= over_limit
