@@ -14,11 +14,17 @@ The probe now swaps a key that does not exist. If that wins, the S3 client reads
 | Option | Verdict |
 |---|---|
 | Refuse such a store | The manual says that MinIO works |
-| Read a second object, written only at joining, beside each heartbeat and segment | Not built. It adds up to 20 reads a second for each node, and mends only the heartbeat. |
+| Read a second object, written only at joining, beside each heartbeat and segment | Not enough alone, as it mends only the heartbeat. Added later: see below. |
 | Look before each swap, where the probe finds the fault | Taken |
 
 **Cost:** on such a MinIO each swap takes two trips in place of one. Log segments are not swaps, so acknowledgements wait no longer. Other stores pay nothing.
 
-**What remains:** the look and the put are two requests. If the disk is exchanged between them, as when a node is paused just there, the heartbeat still makes its record anew, and the node goes on. The second object would close that, and is the next thing to try. See also [a disk swapped between heartbeats](disk-swapped-between-heartbeats.md).
+## The window between the look and the put
 
-**Tests:** `StoreContract.onceProbedItLetsNoSwapCreateAnObject`, which failed on a real MinIO before the fix, and `StoreProbeTest`. In the first case, one node and two now acknowledge none of the 20 writes, and resume by themselves.
+The look and the put are two requests. If the disk was exchanged between them, as when a node is paused just there, the heartbeat still made its record anew, and the node went on.
+The test of that showed a second fault: the node counted those heartbeats, and so took the right disk for an old one until it was restarted.
+
+On such a store a node now puts `nodes/<id>.witness` once, as it joins. A heartbeat counts only if a read after it finds the witness, and every check of the disk reads both. That is up to 20 more reads a second for each node, and a third trip for a heartbeat.
+One witness for the whole store would not do, since a node that starts on the empty disk would put it there.
+
+**Tests:** `StoreContract.onceProbedItLetsNoSwapCreateAnObject`, which failed on a real MinIO before the fix, `StoreProbeTest`, and `ExchangedDiskTest` for the window. In the first case, one node and two now acknowledge none of the 20 writes, and resume by themselves.

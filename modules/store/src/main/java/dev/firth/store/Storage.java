@@ -117,6 +117,11 @@ public final class Storage {
     listeners.slow = listener;
   }
 
+  /** See {@link Store#swapsMayCreate}. */
+  public boolean swapsMayCreate() {
+    return store.swapsMayCreate();
+  }
+
   /** Sets a read that fails unless the store has the latest thing that this process wrote. */
   public void witnessedBy(Supplier<CompletableFuture<?>> read) {
     listeners.witness = read;
@@ -290,6 +295,20 @@ public final class Storage {
   public CompletableFuture<Swap> swap(String key, @Nullable String etag, byte[] record) {
     byte[] bytes = Checksums.add(record);
     return swap(key, bytes, putIf(key, etag, Unpooled.wrappedBuffer(bytes)));
+  }
+
+  /** Tries once to put a final record in the place of a damaged one that is being given up. */
+  public CompletableFuture<Void> replaceDamaged(String key, byte[] record) {
+    // Only a list gives the ETag of an object that fails its checksum.
+    return list(key)
+        .thenCompose(
+            found -> {
+              damage.requireStoreSound();
+              Optional<Listed> old = found.stream().filter(it -> it.key().equals(key)).findAny();
+              ByteBuf body = Unpooled.wrappedBuffer(Checksums.add(record));
+              return putIf(key, old.map(Listed::etag).orElse(null), body).run();
+            })
+        .thenAccept(_ -> {});
   }
 
   /**

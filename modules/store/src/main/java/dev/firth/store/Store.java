@@ -71,6 +71,11 @@ public interface Store {
     return false;
   }
 
+  /** Whether a swap can still create an object, if that is lost just after the look. */
+  default boolean swapsMayCreate() {
+    return false;
+  }
+
   /** The URI that keys are relative to, such as {@code s3://bucket/prefix/}. */
   String root();
 

@@ -51,10 +51,12 @@ public record NodeRecord(
         .whenComplete((_, error) -> storage.damage().report(null, error));
   }
 
-  /** Fails unless the store holds the record at this counter or a later one. */
+  /** Fails unless the store holds a record of this process at this counter or a later one. */
   public static CompletableFuture<Stored<NodeRecord>> read(
       Storage storage, String incarnation, long leastCounter) {
-    return read(storage, incarnation).thenApply(found -> atLeast(found, leastCounter));
+    return read(storage, incarnation)
+        .thenApply(found -> atLeast(found, leastCounter))
+        .thenCombine(DiskWitness.require(storage, incarnation), (found, _) -> found);
   }
 
   /** Tries to move a record on, and answers with whatever it then is. */

@@ -192,6 +192,11 @@ public final class S3Store implements Store, AutoCloseable {
   }
 
   @Override
+  public boolean swapsMayCreate() {
+    return looksBeforeSwaps;
+  }
+
+  @Override
   public String root() {
     return root;
   }
