@@ -187,10 +187,11 @@ final class LoneNode {
   }
 
   private JsonNode ask(ApiHandler api, String call, String body) {
-    String[] words = call.split(" ", -1);
+    String[] words = call.split("[ ?=]", -1);
+    Map<String, String> query = words.length > 2 ? Map.of(words[2], words[3]) : Map.of();
     ApiRequest request =
         new ApiRequest(
-            words[0], List.of(words[1].split("/")), Map.of(), Map.of(), json(body), Access.OPEN);
+            words[0], List.of(words[1].split("/")), query, Map.of(), json(body), Access.OPEN);
     ApiResponse response = loop.await(api.handle(request));
     assertThat(response.status()).as(new String(response.body(), UTF_8)).isLessThan(300);
     return response.body().length == 0

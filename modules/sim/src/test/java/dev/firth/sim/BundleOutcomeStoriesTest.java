@@ -27,7 +27,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bundle has one outcome, whoever dies, and whatever becomes of the object that states it. */
 @Tag("slow")
@@ -332,9 +331,6 @@ final class BundleOutcomeStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a node whose record or holdings are damaged is retired without a rescue",
-      withExceptions = AssertionError.class)
   void droppingItsTablesGivesACorruptVerdictUp() {
     Stage stage = new Stage(1);
     Story story = stage.story;

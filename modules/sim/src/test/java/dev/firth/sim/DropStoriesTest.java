@@ -141,6 +141,28 @@ final class DropStoriesTest {
   }
 
   @Stories
+  void anOwnerThatADamagedRecordNoLongerNamesAcknowledgesNothingAfterTheDrop(long seed) {
+    for (boolean purge : List.of(false, true)) {
+      Story story = new Story(seed, 1);
+      Stream stream = story.stream(0);
+      story.write(stream);
+      story.world.run(5_000);
+      stream.via(story.owner(0).name());
+      story.faults.corrupt(Damages.bucketKey(story), FOREVER);
+      story.faults.hold(request -> Step.of(request) == Step.SEGMENT, 1_900);
+      Write late = story.send(stream);
+      story.world.run(50);
+
+      drop(story, purge);
+
+      boolean acknowledged = late.acknowledged();
+      story.world.run(15_000);
+      assertThat(late.acknowledged()).isEqualTo(acknowledged);
+      assertThat(Damages.damage(story)).isEmpty();
+    }
+  }
+
+  @Stories
   void theDropOfAnIdleTableIsFinishedThoughItsNodeDiesAndNobodyAsksAgain(long seed) {
     Story story = new Story(seed, 1);
     Host host = story.rig.running().getFirst();

@@ -46,7 +46,7 @@ public record StoredOutcomes(Decisions recorded, @Nullable Verdict verdict) {
   }
 
   /** Only {@link #decidedBelow} of the result can be relied on. */
-  static CompletableFuture<StoredOutcomes> read(Storage storage, String coordinator) {
+  public static CompletableFuture<StoredOutcomes> read(Storage storage, String coordinator) {
     return NodeRecord.read(storage, coordinator)
         .thenCompose(
             found -> {

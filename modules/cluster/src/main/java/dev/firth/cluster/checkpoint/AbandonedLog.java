@@ -27,9 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Retires a sealed incarnation that no heir can take over, because its record or its holdings are
- * damaged, once every table that needs it has been dropped. Until then nothing is changed, so that
- * restoring the object still brings all rows back.
+ * Retires a sealed incarnation that no heir can take over, because its record, holdings or verdict
+ * is damaged, once every table that needs it has been dropped. Until then nothing is changed, so
+ * that restoring the object still brings all rows back.
  */
 final class AbandonedLog {
   private static final Logger LOG = LoggerFactory.getLogger(AbandonedLog.class);
@@ -48,7 +48,7 @@ final class AbandonedLog {
     this.id = incarnation;
   }
 
-  /** Fails with the error that reading its record or holdings gave, unless it is given up now. */
+  /** Fails with the error that reading one of those gave, unless it is given up now. */
   CompletableFuture<Void> retireOrFail(Throwable error) {
     if (!(Futures.cause(error) instanceof DamagedException damage)) {
       return failedFuture(error);
@@ -57,11 +57,12 @@ final class AbandonedLog {
         .list(Segment.prefix(id))
         .thenCompose(
             log -> {
-              List<Listed> segments = log.stream().takeWhile(o -> !Segment.isSeal(o)).toList();
+              List<Listed> segments = log.stream().filter(o -> !Segment.isSeal(o)).toList();
               if (segments.size() == log.size()) {
                 return failedFuture(error);
               }
-              long seal = Segment.slot(log.get(segments.size()));
+              long seal =
+                  Segment.slot(log.stream().filter(Segment::isSeal).findFirst().orElseThrow());
               return lookForTables(segments)
                   .thenCompose(_ -> needed ? failedFuture(error) : retire(seal, damage));
             });
@@ -127,12 +128,7 @@ final class AbandonedLog {
             new Member(id, id, "", ""),
             NodeRecord.State.RETIRED,
             Progress.retired(seal));
-    // Only a list gives the ETag of an object that fails its checksum.
-    return storage
-        .list(key)
-        .thenApply(found -> found.stream().map(Listed::etag).findAny())
-        .thenCompose(etag -> storage.swap(key, etag.orElse(null), Json.write(retired)))
-        .thenRun(this::logGivingUp);
+    return storage.replaceDamaged(key, Json.write(retired)).thenRun(this::logGivingUp);
   }
 
   private void logGivingUp() {

@@ -2,6 +2,7 @@ package dev.firth.cluster.checkpoint;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.bundle.StoredOutcomes;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Segment;
 import dev.firth.cluster.membership.NodeRecord;
@@ -60,8 +61,15 @@ public final class RetiredLogCleaner {
               }
               enroll.accept(found.value().member());
               return found.value().state() == NodeRecord.State.FROZEN
-                  ? Holdings.read(storage, found.value().progress().holdings()).thenAccept(_ -> {})
+                  ? requireRecoverable(storage, found.value())
                   : Futures.done();
             });
+  }
+
+  /** Fails if an object that the heirs need is damaged. */
+  private static CompletableFuture<Void> requireRecoverable(Storage storage, NodeRecord frozen) {
+    return CompletableFuture.allOf(
+        Holdings.read(storage, frozen.progress().holdings()),
+        StoredOutcomes.read(storage, frozen.member().id()));
   }
 }

@@ -50,6 +50,9 @@ public final class BucketRecords {
   private static final BucketRecord UNBORN =
       new BucketRecord(Records.FORMAT, 0, "", null, false, IdSnapshot.EMPTY, 0);
 
+  /** Above every epoch that a node may remember of a record that is lost. */
+  private static final long LAST_EPOCH = Integer.MAX_VALUE;
+
   private final Context context;
 
   /** The highest epoch seen under each key. A record is never deleted, and its epoch only rises. */
@@ -176,6 +179,18 @@ public final class BucketRecords {
 
   public CompletableFuture<Read> close(Read from) {
     return swap(from, null, true, IdSnapshot.EMPTY, 0, List.of());
+  }
+
+  /** Closes a dropped table's bucket whose record cannot be read. */
+  public CompletableFuture<Void> closeDamaged(TableRef table, int bucket) {
+    BucketRecord closed =
+        new BucketRecord(
+            Records.FORMAT, LAST_EPOCH, context.loop().nonce(), null, true, IdSnapshot.EMPTY, 0);
+    return context
+        .storage()
+        .replaceDamaged(key(table, bucket), Json.write(closed))
+        .thenCompose(_ -> read(table, bucket, LAST_EPOCH))
+        .thenAccept(_ -> {});
   }
 
   /** Takes a bucket from a retired owner, which never wrote to it. */

@@ -10,6 +10,7 @@ import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
+import dev.firth.tables.head.Waves;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -144,7 +145,7 @@ public final class DeadLog {
    */
   public CompletableFuture<Sealed> seal(long replayStart, long position) {
     long end = firstUnread(replayStart);
-    if (slots.containsKey(end) || end == heardEnd) {
+    if (end >= position && (slots.containsKey(end) || end == heardEnd)) {
       return completedFuture(new Sealed(end, parts(replayStart, end)));
     }
     if (end == lastSeenEmpty && end >= position) {
@@ -170,32 +171,43 @@ public final class DeadLog {
   }
 
   /**
-   * Seals a log whose record cannot be read, and answers with the seal's slot. A log with a gap is
-   * left alone, since only the record could tell a lost segment from one that never landed.
+   * Seals a log whose record cannot be read, and answers with the lowest seal's slot. Only the
+   * record could tell a lost segment, which its writer has passed, from one that has yet to land.
+   * So every gap gets a seal, and so does the end. The lowest is put last, and shows that the rest
+   * are there.
    *
    * @param from a slot that the log has reached, and from which on it has not been trimmed
    */
-  public static CompletableFuture<OptionalLong> sealAsListed(
+  public static CompletableFuture<Long> sealAsListed(
       Storage storage, String incarnation, long from) {
-    String first = Segment.key(incarnation, from);
     return storage
         .list(Segment.prefix(incarnation))
         .thenCompose(
             all -> {
-              long end = from;
-              for (Listed object :
-                  all.stream().filter(it -> it.key().compareTo(first) >= 0).toList()) {
-                if (!object.key().equals(Segment.key(incarnation, end))) {
-                  return completedFuture(OptionalLong.empty());
-                } else if (Segment.isSeal(object)) {
-                  return completedFuture(OptionalLong.of(end));
+              List<Long> empty = new ArrayList<>();
+              long last = all.isEmpty() ? from : Segment.slot(all.getLast());
+              long first = Math.max(from, last - LogWriter.MOST_SLOTS_AHEAD);
+              long next = first;
+              for (Listed object : all.stream().filter(it -> Segment.slot(it) >= first).toList()) {
+                long slot = Segment.slot(object);
+                LongStream.range(next, slot).forEach(empty::add);
+                if (Segment.isSeal(object) && empty.isEmpty()) {
+                  return completedFuture(slot);
                 }
-                end++;
+                next = slot + 1;
               }
-              return storage
-                  .put(Segment.key(incarnation, end), Segment.encodeSeal(end))
+              empty.add(next);
+              return Waves.each(
+                      empty.subList(1, empty.size()),
+                      Waves.RECORDS,
+                      slot -> putSeal(storage, incarnation, slot))
+                  .thenCompose(_ -> putSeal(storage, incarnation, empty.getFirst()))
                   .thenCompose(_ -> sealAsListed(storage, incarnation, from));
             });
+  }
+
+  private static CompletableFuture<Void> putSeal(Storage storage, String incarnation, long slot) {
+    return storage.put(Segment.key(incarnation, slot), Segment.encodeSeal(slot));
   }
 
   /** Takes another heir's word for where {@link #seal} has found or put the seal. */
@@ -262,20 +274,20 @@ public final class DeadLog {
   public static CompletableFuture<List<Listed>> segments(Storage storage) {
     return storage
         .list(Segment.PREFIX)
-        .thenApply(
-            found ->
-                found.stream().filter(object -> object.size() > Segment.HEADER_BYTES).toList());
+        .thenApply(found -> found.stream().filter(object -> !Segment.isSeal(object)).toList());
   }
 
-  /** Deletes a retired incarnation's log, but for the seal, which must outlast its writer. */
+  /** Deletes a retired incarnation's log, but for the seals, which must outlast its writer. */
   public static CompletableFuture<Void> erase(Storage storage, String incarnation, long end) {
-    String seal = Segment.key(incarnation, end);
     return storage
         .list(Segment.prefix(incarnation))
         .thenCompose(
             found ->
                 storage.delete(
-                    found.stream().map(Listed::key).filter(key -> !key.equals(seal)).toList()));
+                    found.stream()
+                        .filter(it -> Segment.slot(it) != end && !Segment.isSeal(it))
+                        .map(Listed::key)
+                        .toList()));
   }
 
   private void readWaves(

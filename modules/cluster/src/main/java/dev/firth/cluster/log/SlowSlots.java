@@ -24,7 +24,7 @@ final class SlowSlots {
   private static final long SLOW_BYTES_PER_MS = 5_000;
 
   /** Five seconds of a busy log. A node gives way over a slot that is slower than that. */
-  private static final int LEAD_SLOTS = 96;
+  static final int LEAD_SLOTS = 96;
 
   /**
    * Looking ahead starts with two slow slots within this time, and ends this long after the last.

@@ -95,6 +95,11 @@ public final class StoredRoster {
         .thenCompose(_ -> body.joinable() ? Futures.done() : upgrade().thenCompose(_ -> open()));
   }
 
+  /** The members as of a moment after this call. */
+  public CompletableFuture<List<Member>> readMembers() {
+    return refresh().thenApply(_ -> roster.members());
+  }
+
   /** Adds this incarnation, whose record must exist, and follows the roster from then on. */
   public CompletableFuture<Void> join() {
     return swap(List.of(context.self()), Set.of())

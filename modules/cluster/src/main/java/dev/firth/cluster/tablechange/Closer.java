@@ -15,6 +15,7 @@ import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Segment;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.cluster.membership.StoredRoster;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Timing;
@@ -59,6 +60,7 @@ public final class Closer {
   private final Ingest ingest;
   private final Directory directory;
   private final Health health;
+  private final StoredRoster roster;
 
   public Closer(
       Context context,
@@ -66,7 +68,9 @@ public final class Closer {
       Owners owners,
       Ingest ingest,
       Directory directory,
-      Health health) {
+      Health health,
+      StoredRoster roster) {
+    this.roster = roster;
     this.health = health;
     this.context = context;
     this.tables = tables;
@@ -87,7 +91,27 @@ public final class Closer {
     stopped.put(context.self(), stop(table));
     return Futures.each(
         IntStream.range(0, buckets).boxed().toList(),
-        bucket -> directory.records().find(table, bucket).thenCompose(r -> close(r, stopped)));
+        bucket ->
+            directory
+                .records()
+                .find(table, bucket)
+                .thenCompose(read -> close(read, stopped))
+                .exceptionallyCompose(
+                    error ->
+                        Futures.cause(error) instanceof DamagedException
+                            ? closeDamaged(table, bucket, stopped)
+                            : failedFuture(error)));
+  }
+
+  /** Any member may be the owner that the record named. One that joins later sees the drop. */
+  private CompletableFuture<Void> closeDamaged(
+      TableRef table, int bucket, Map<Member, CompletableFuture<Void>> stopped) {
+    return roster
+        .readMembers()
+        .thenCompose(
+            members ->
+                Futures.each(members, m -> stopped.computeIfAbsent(m, _ -> askToStop(m, table))))
+        .thenCompose(_ -> directory.records().closeDamaged(table, bucket));
   }
 
   /** See {@link Owners#stoppedByDamage}. */
@@ -110,7 +134,12 @@ public final class Closer {
               urls.remove(context.self().url());
               return Futures.map(urls, url -> ask(url, inquiry))
                   .thenApply(answers -> answers.contains(true) || knowsDamage(inquiry));
-            });
+            })
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof DamagedException
+                    ? completedFuture(true)
+                    : failedFuture(error));
   }
 
   private CompletableFuture<Boolean> ask(String url, Inquiry inquiry) {
@@ -206,11 +235,7 @@ public final class Closer {
     return Holdings.durableBelow(storage, owner, null)
         .thenCompose(from -> DeadLog.sealAsListed(storage, owner, from))
         .thenCompose(
-            seal ->
-                seal.isEmpty()
-                    ? completedFuture(false)
-                    : Holdings.durableBelow(storage, owner, null)
-                        .thenApply(slot -> slot <= seal.getAsLong()));
+            seal -> Holdings.durableBelow(storage, owner, null).thenApply(slot -> slot <= seal));
   }
 
   /** Answers once this node acknowledges no more writes to the table. */

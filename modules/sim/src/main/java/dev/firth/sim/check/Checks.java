@@ -131,7 +131,7 @@ public final class Checks {
       world.fail("names are used once", key + " was replaced");
     }
     try {
-      dispatch(cause, key, now);
+      dispatch(cause, key, old, now);
     } catch (RuntimeException e) {
       StringWriter stack = new StringWriter();
       e.printStackTrace(new PrintWriter(stack));
@@ -139,7 +139,7 @@ public final class Checks {
     }
   }
 
-  private void dispatch(Request cause, String key, byte @Nullable [] bytes) {
+  private void dispatch(Request cause, String key, byte @Nullable [] old, byte @Nullable [] bytes) {
     String[] path = key.split("/", -1);
     if (path[0].equals("logs")) {
       logs.changed(path[1], Long.parseLong(path[2], 16), bytes);
@@ -152,7 +152,7 @@ public final class Checks {
     } else if (key.equals("roster")) {
       records.rosterChanged(bytes);
     } else if (path[0].equals("buckets")) {
-      records.bucketChanged(UUID.fromString(path[1]), Integer.parseInt(path[2]), bytes);
+      records.bucketChanged(UUID.fromString(path[1]), Integer.parseInt(path[2]), old, bytes);
     } else if (HeadView.isHead(key)) {
       tables.headChanged(key, bytes);
     } else if (key.endsWith(".metadata.json")) {

@@ -14,6 +14,7 @@ import dev.firth.runtime.Json;
 import dev.firth.sim.world.Request;
 import dev.firth.sim.world.SimStore;
 import dev.firth.sim.world.World;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks each move of a node's record or a bucket's, and that what they name is on the store. */
 final class RecordChecker {
@@ -44,6 +46,7 @@ final class RecordChecker {
   private final Map<String, Map<History, Long>> tails = new HashMap<>();
 
   private final Map<History, Long> plantedEpochs = new LinkedHashMap<>();
+  private final Map<History, byte[]> lastRecords = new HashMap<>();
 
   RecordChecker(World world, SimStore store, Ledger ledger, LogChecker logs) {
     this.world = world;
@@ -103,9 +106,12 @@ final class RecordChecker {
     joined.addAll(Json.read(bytes, JsonNode.class).path("members").findValuesAsText("id"));
   }
 
-  void bucketChanged(UUID table, int bucket, byte[] bytes) {
+  void bucketChanged(UUID table, int bucket, byte @Nullable [] replaced, byte[] bytes) {
     BucketRecord next = Json.read(bytes, BucketRecord.class);
     History history = ledger.history(table, bucket);
+    // A drop cannot know the epoch of a damaged record, and must only exceed it.
+    boolean damaged = !Arrays.equals(lastRecords.put(history, bytes), replaced);
+    boolean givenUp = damaged && next.closed() && next.epoch() > history.epoch;
     ledger.bundles.handedOn(history);
     if (history.epoch == 0 && next.buckets() > 0 && bucket >= next.buckets() / 2) {
       Splits.split(
@@ -120,8 +126,8 @@ final class RecordChecker {
         && !(nodes.containsKey(next.owner().id()) && joined.contains(next.owner().id()))) {
       world.fail(
           "every owner has heirs", history + " went to " + next.owner() + ", which has not joined");
-    } else if (next.epoch()
-        != requireNonNullElse(plantedEpochs.remove(history), history.epoch) + 1) {
+    } else if (!givenUp
+        && next.epoch() != requireNonNullElse(plantedEpochs.remove(history), history.epoch) + 1) {
       world.fail("P6 one owner", history + " went from epoch " + history.epoch + " to " + next);
     } else if (next.closed() && !ledger.dropped(table)) {
       world.fail("P2 not lost", history + " was closed, though its table lives");
