@@ -17,6 +17,6 @@ A table remembers the digest of the rows that it stored. If 0.4.0 changed a valu
 
 So `FirstTries`, which already reads a refused retry under each of the table's former rules, also reads it with 0.4.0's faults. `LegacyReading` switches them on for one conversion, whose rows are only compared. It is a scoped value, because a parameter would have passed through a dozen classes.
 
-**Cost:** a refused write whose ID is used is converted twice as often. Nothing records which release stored an ID. So an ID that is reused for rows which 0.4.0 could not tell from the first, such as 16777217 after 16777216 for a `float`, is still taken for a duplicate.
+**Cost:** a refused write whose ID is used is converted twice as often. At first nothing recorded which release had stored an ID, so [other rows passed for a duplicate](../bugs/duplicate-by-the-old-reading.md).
 
 The same 8,100 random and damaged writes were converted by 0.4.0 and by the legacy reading. At first 71 differed: the new encoder checked all of a map's keys before its values, and so gave a bad row another reason. Then two differed, in overlong varints. Now none does, and `FormatsAgreeTest` holds 0.4.0's checksum of them all.

@@ -44,6 +44,9 @@ final class Batch {
   /** See {@link Digest#buckets}. */
   private int buckets;
 
+  /** See {@link Digest#legacy}. */
+  private boolean legacy;
+
   Batch(int expected) {
     entries = new long[(expected + expected / 8 + 1) * STRIDE];
     index = indexFor(entries);
@@ -60,14 +63,15 @@ final class Batch {
     return out.array();
   }
 
-  static List<Batch> decode(byte[] bytes, int buckets) {
+  static List<Batch> decode(byte[] bytes, IdSnapshot.Details name) {
     List<Batch> batches = new ArrayList<>();
     for (ByteBuffer in = ByteBuffer.wrap(bytes); in.hasRemaining(); ) {
       int marked = in.getInt();
       int count = marked & ~(WITH_EPOCH | WITH_XXH64);
       int stored = EPOCH_AND_STUB + Integer.bitCount(marked - count);
       Batch batch = new Batch(count);
-      batch.buckets = buckets;
+      batch.buckets = name.buckets();
+      batch.legacy = !name.strict();
       batch.endOffset = in.getLong();
       LongBuffer longs = in.asLongBuffer();
       in.position(in.position() + 8 * stored * count);
@@ -129,7 +133,8 @@ final class Batch {
             digest(at),
             (int) (origin >> 32),
             (int) origin,
-            buckets);
+            buckets,
+            legacy);
       }
     }
     return null;
@@ -161,7 +166,12 @@ final class Batch {
             .filter(at -> schemaId(at) == schemaId)
             .toArray();
     return new DigestTable(
-        column(starts, HIGH), column(starts, LOW), column(starts, XXH64), schemaId, buckets);
+        column(starts, HIGH),
+        column(starts, LOW),
+        column(starts, XXH64),
+        schemaId,
+        buckets,
+        legacy);
   }
 
   private long[] column(int[] starts, int field) {

@@ -11,8 +11,9 @@ import net.jpountz.xxhash.XXHashFactory;
  * @param schemaId the schema that the rows were encoded in
  * @param value the hash of that encoding
  * @param buckets the N that chose the rows, or 0 if their bucket has not been split since
+ * @param legacy a release up to 0.4.0 logged the write, and may have changed its values
  */
-public record Digest(int schemaId, Kind kind, long value, int buckets) {
+public record Digest(int schemaId, Kind kind, long value, int buckets, boolean legacy) {
   private static final XXHash64 HASH = XXHashFactory.fastestInstance().hash64();
 
   /** The hash function of a digest. */
@@ -31,7 +32,7 @@ public record Digest(int schemaId, Kind kind, long value, int buckets) {
   }
 
   public Digest(int schemaId, long xxh64) {
-    this(schemaId, Kind.XXH64, xxh64, 0);
+    this(schemaId, Kind.XXH64, xxh64, 0, false);
   }
 
   /** The value to store for a new write's rows. */
@@ -53,7 +54,7 @@ public record Digest(int schemaId, Kind kind, long value, int buckets) {
     return value - recordsHash;
   }
 
-  Digest under(int count) {
-    return new Digest(schemaId, kind, value, count);
+  Digest in(IdSnapshot.Digests run) {
+    return new Digest(schemaId, kind, value, run.buckets(), !run.strict());
   }
 }

@@ -64,7 +64,7 @@ final class DigestKeys {
       long prefix = number >>> Integer.SIZE;
       int schemaId = (int) (prefix / pieces(kind)) & ((1 << SCHEMA_BITS) - 1);
       if (kind == Kind.CRC32C) {
-        digests.add(new Digest(schemaId, kind, (int) number, 0));
+        digests.add(new Digest(schemaId, kind, (int) number, 0, true));
       } else if (prefix % 2 == 0) {
         for (long other : numbers) {
           if (other >>> Integer.SIZE == prefix + 1) {

@@ -37,18 +37,18 @@ final class HeldDigests implements Runs {
   private CompletableFuture<List<Digest>> findIn(IdSnapshot.Digests run, IdKey id) {
     return reader
         .find(run.directory(), id)
-        .thenApply(found -> found.stream().map(digest -> digest.under(run.buckets())).toList());
+        .thenApply(found -> found.stream().map(digest -> digest.in(run)).toList());
   }
 
   void close() {
     closed = true;
   }
 
-  /** Runs from before a split are never merged, as only their names say which N they are of. */
+  /** Runs from before a split or the upgrade are never merged, as only their names say so. */
   @Override
   public List<SortedRun> runs() {
     return names.stream()
-        .filter(run -> run.buckets() == 0)
+        .filter(run -> run.buckets() == 0 && run.strict())
         .map(run -> SortedRun.unread(run.directory(), run.bytes()))
         .toList();
   }
@@ -67,6 +67,6 @@ final class HeldDigests implements Runs {
   public void merged(List<SortedRun> inputs, SortedRun output) {
     List<IdSnapshot.Run> gone = inputs.stream().map(SortedRun::name).toList();
     names = names.stream().filter(run -> !gone.contains(run.directory())).toList();
-    add(new IdSnapshot.Digests(output.name(), output.storedBytes(), 0));
+    add(new IdSnapshot.Digests(output.name(), output.storedBytes(), 0, true));
   }
 }

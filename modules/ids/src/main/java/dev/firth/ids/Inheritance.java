@@ -79,6 +79,6 @@ final class Inheritance {
   private CompletableFuture<List<Batch>> read(IdSnapshot.Details details) {
     return reader
         .paged(details.key(), new Extent(details.position(), details.length(), details.checksum()))
-        .thenApply(bytes -> Batch.decode(bytes, details.buckets()));
+        .thenApply(bytes -> Batch.decode(bytes, details));
   }
 }

@@ -26,6 +26,7 @@ public sealed interface Sighting {
    * @param epoch the one in which it was logged
    * @param stub tells which sending of the write was logged, or is 0
    * @param buckets see {@link Digest#buckets}. Unless it is 0, the rest is of the wider bucket.
+   * @param legacy see {@link Digest#legacy}
    */
   record Recent(
       long offset,
@@ -35,10 +36,11 @@ public sealed interface Sighting {
       long digest,
       int epoch,
       int stub,
-      int buckets)
+      int buckets,
+      boolean legacy)
       implements Sighting {
     public Recent(long offset, int rowCount, int schemaId, long xxh64, int epoch, int stub) {
-      this(offset, rowCount, schemaId, Digest.Kind.XXH64, xxh64, epoch, stub, 0);
+      this(offset, rowCount, schemaId, Digest.Kind.XXH64, xxh64, epoch, stub, 0, false);
     }
 
     public Recent(long offset, int rowCount, int schemaId, long xxh64) {
@@ -48,12 +50,13 @@ public sealed interface Sighting {
     /** What is kept of a logged write with this ID. See {@link Digest#offsetOfBatch}. */
     Recent keptUnder(String id) {
       return ProducerIds.isSequenced(id)
-          ? new Recent(offset, rowCount, schemaId, kind, digest + offset, epoch, stub, buckets)
+          ? new Recent(
+              offset, rowCount, schemaId, kind, digest + offset, epoch, stub, buckets, legacy)
           : this;
     }
 
     public Digest toDigest() {
-      return new Digest(schemaId, kind, digest, buckets);
+      return new Digest(schemaId, kind, digest, buckets, legacy);
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Write IDs as sorted runs on the store, with their filters in memory. One for an incarnation. */
@@ -235,7 +236,9 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
     }
     PackPart part = new PackPart(pack, 0, encoded);
     List<List<IdSnapshot.Digests>> digestRuns =
-        encodedDigests.stream().map(blocks -> addDigests(part, blocks)).toList();
+        IntStream.range(0, cuts.size())
+            .mapToObj(i -> addDigests(part, encodedDigests.get(i), cuts.get(i).strict()))
+            .toList();
     List<SortedRun> runs = part.blocks().stream().map(part::addDirectory).toList();
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     out.writeBytes(part.bytes());
@@ -246,19 +249,21 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
       added.add(
           new Added(
               runs.get(i),
-              new IdSnapshot.Details(part.key(), out.size(), bytes.length, checksum, wallMs, 0),
+              new IdSnapshot.Details(
+                  part.key(), out.size(), bytes.length, checksum, wallMs, 0, cuts.get(i).strict()),
               digestRuns.get(i)));
       out.writeBytes(bytes);
     }
     return new Built(part.key(), out.toByteArray(), added);
   }
 
-  private static List<IdSnapshot.Digests> addDigests(PackPart part, List<byte[]> blocks) {
+  private static List<IdSnapshot.Digests> addDigests(
+      PackPart part, List<byte[]> blocks, boolean strict) {
     if (blocks.isEmpty()) {
       return List.of();
     }
     SortedRun run = part.addDirectory(part.addDigests(blocks));
-    return List.of(new IdSnapshot.Digests(run.name(), run.storedBytes(), 0));
+    return List.of(new IdSnapshot.Digests(run.name(), run.storedBytes(), 0, strict));
   }
 
   private static List<IdSnapshot> snapshots(List<HeldIds.Cut> cuts, List<Added> added) {
@@ -275,7 +280,8 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
         digests.addAll(latest.digests());
       }
       snapshots.add(
-          new IdSnapshot(cut.through(), runs, recent, digests, cut.sha256Only(), cut.homed()));
+          new IdSnapshot(
+              cut.through(), runs, recent, digests, cut.sha256Only(), cut.homed(), true));
     }
     return snapshots;
   }
@@ -301,6 +307,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
         tail.snapshot().homed()
             && tail.writes().stream()
                 .noneMatch(logged -> logged.write().kind() == Digest.Kind.CRC32C),
+        tail.snapshot().strict(),
         batch.size() == 0 ? List.of() : List.of(batch));
   }
 

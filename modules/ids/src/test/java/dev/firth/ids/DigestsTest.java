@@ -115,7 +115,7 @@ class DigestsTest {
   @Test
   void digestsOfBothKindsSurviveJson() {
     for (Digest.Kind kind : Digest.Kind.values()) {
-      var recent = new Sighting.Recent(1, 0, 2, kind, kind.of(frame("rows")), 3, -4, 8);
+      var recent = new Sighting.Recent(1, 0, 2, kind, kind.of(frame("rows")), 3, -4, 8, true);
       assertThat(Json.read(Json.write(recent), Sighting.Recent.class)).isEqualTo(recent);
       assertThat(Json.read(Json.write(recent.toDigest()), Digest.class))
           .isEqualTo(recent.toDigest());

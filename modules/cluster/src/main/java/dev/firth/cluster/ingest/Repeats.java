@@ -7,6 +7,7 @@ import dev.firth.rows.RowSchema;
 import dev.firth.rows.Spellings;
 import dev.firth.rows.StreamLayout;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Share;
 import java.util.Collections;
@@ -97,7 +98,9 @@ public final class Repeats {
   }
 
   private Verdict compare(StreamLayout layout, Share share, Digest first) {
-
+    if (share.basis().claim() == Basis.Claim.LEGACY_REPEAT && !first.legacy()) {
+      return Verdict.OTHER_ROWS;
+    }
     Stream<Retries.Encoded> encodings = Stream.of(new Retries.Encoded(share.rows(), false));
     if (share.schemaId() != first.schemaId()) {
       if (!layout.schemas().keySet().containsAll(Set.of(share.schemaId(), first.schemaId()))) {

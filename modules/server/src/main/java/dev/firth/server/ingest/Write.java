@@ -81,7 +81,11 @@ public record Write(
 
   /** The same, to be taken only as a duplicate. */
   public Write asRepeat() {
-    return new Write(target, id, bucket, rowCount, rows, Basis.Claim.REPEAT, badRows);
+    return as(Basis.Claim.REPEAT);
+  }
+
+  Write as(Basis.Claim other) {
+    return new Write(target, id, bucket, rowCount, rows, other, badRows);
   }
 
   /** The same rows, in a bucket that their sender has chosen. */
