@@ -117,13 +117,16 @@ public record AccessRules(
         rates.stream().filter(rule -> !rule.selector().equals(selector)).toList());
   }
 
-  /** These rules as the next version, without the revocations that are no longer needed. */
+  /**
+   * These rules as the next version, without the revocations that are no longer needed. Its counter
+   * is at least the time, so that it is also later than any record that has been given up.
+   */
   AccessRules next(String newNonce, long wallMs) {
     List<Revocation> needed =
         revocations.stream()
             .filter(rule -> rule.untilMs() == null || rule.untilMs() > wallMs)
             .toList();
-    return new AccessRules(format, counter + 1, newNonce, needed, rates);
+    return new AccessRules(format, Math.max(counter + 1, wallMs), newNonce, needed, rates);
   }
 
   private static <T> List<T> plus(List<T> rules, T rule) {

@@ -30,8 +30,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many nodes on one manual loop, with a store that takes 200 ms. */
 class SharedRulesTest {
@@ -126,16 +126,23 @@ class SharedRulesTest {
     assertThat(loop.await(revoke(1, "r3")).revocations()).hasSize(lost ? 1 : 2);
   }
 
-  @Test
-  @ExpectedToFail("A new record counts from 0, so the rules that were given up look newer")
-  void aNodeThatSleptWhileTheRulesWereGivenUpUndoesNoNewRevocation() {
+  /** The sleeper has made two changes, and the others make fewer, as many or more. */
+  @ParameterizedTest
+  @CsvSource({"true, 1", "true, 2", "true, 3", "false, 1", "false, 2"})
+  void aNodeThatSleptWhileTheRulesWereGivenUpUndoesNoNewRevocation(boolean lost, int changes) {
     SharedRules paused = add("paused");
-    damageAfterTwoRevocations(true);
+    damageAfterTwoRevocations(lost);
     store.delete(List.of(Marks.PREFIX + SharedRules.KEY)).join();
-    add("new");
-    loop.await(revoke(1, "r3"));
+    loop.await(add("new").start());
+    IntStream.range(0, changes).forEach(n -> loop.await(revoke(1, "new-" + n)));
+    AccessRules latest = inForce.get("new");
 
-    assertThat(loop.await(paused.current()).revocations()).map(Revocation::name).contains("r3");
+    loop.await(paused.start());
+    loop.advance(10_000);
+    loop.await(add("late").start());
+
+    assertThat(latest.revocations()).map(Revocation::name).contains("new-0");
+    assertThat(inForce.values()).hasSize(3).containsOnly(latest);
   }
 
   @Test
@@ -149,7 +156,7 @@ class SharedRulesTest {
 
     assertThat(inForce.get("upgraded").revocations()).hasSize(1);
     assertThat(loop.await(new Storage(loop, store).marks().read(SharedRules.KEY)).counter())
-        .isOne();
+        .isEqualTo(inForce.get("upgraded").counter());
   }
 
   private void damageAfterTwoRevocations(boolean lost) {
