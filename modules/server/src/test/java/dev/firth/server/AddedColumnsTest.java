@@ -2,26 +2,26 @@ package dev.firth.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.client.FirthClient;
 import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.auth.Tokens;
 import dev.firth.tables.head.Keys;
 import dev.firth.wire.TableName;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class AddedColumnsTest {
-  @Test
-  @ExpectedToFail(
-      value = "Columns are committed before their rows can be logged, and cannot be taken back",
-      withExceptions = AssertionError.class)
-  void aWriteThatIsToldToRetryAddsNoColumn() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRateDoesNotRefuseAWriteThatHasAddedItsColumns(boolean overHttp) throws Exception {
     Tokens tokens = new Tokens("a secret that is long enough for a test");
     String token =
         tokens.mint(
@@ -37,15 +37,30 @@ class AddedColumnsTest {
           cluster.holdSwaps(Keys.head(TableName.parse("a.t")), store);
       var write =
           new FutureTask<>(
-              () -> cluster.write(0, "a.t", "r:1", "{\"robot\": \"r\", \"lidar\": 1}", bearer));
+              () -> {
+                if (overHttp) {
+                  return cluster
+                          .write(0, "a.t", "r:1", "{\"robot\": \"r\", \"lidar\": 1}", bearer)
+                          .status()
+                      == 200;
+                }
+                try (FirthClient client = cluster.client(0, token)) {
+                  return client
+                          .table("a.t")
+                          .write("r:1", List.of(Map.of("robot", "r", "lidar", 1)))
+                          .join()
+                          .duplicateRows()
+                      == 0;
+                }
+              });
       Thread.startVirtualThread(write);
 
       committing.join();
       cluster.write(0, "a.other", "r:2", "x".repeat(1_000), bearer);
       store.complete(null);
 
-      assertThat(write.get().status() == 200)
-          .isEqualTo(cluster.sendAsNode("GET", "/api/tables/a.t", "").text().contains("lidar"));
+      assertThat(write.get()).isTrue();
+      assertThat(cluster.sendAsNode("GET", "/api/tables/a.t", "").text()).contains("lidar");
     }
   }
 }

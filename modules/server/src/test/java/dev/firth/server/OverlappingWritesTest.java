@@ -2,19 +2,29 @@ package dev.firth.server;
 
 import static dev.firth.server.TestCluster.row;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.wire.BucketHash;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two HTTP writes are under way at once, and the later one is handled first. */
@@ -39,9 +49,6 @@ class OverlappingWritesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Answers leave in the order of the requests, but the writes are not ordered",
-      withExceptions = AssertionError.class)
   void pipelinedWritesAreAnsweredInTheOrderOfTheirOffsets() throws Exception {
     String uuid =
         cluster
@@ -49,20 +56,74 @@ class OverlappingWritesTest {
             .json()
             .at("/metadata/table-uuid")
             .asText();
+    cluster.createTable("a.other", 1);
     CompletableFuture<Void> secondBucket = new CompletableFuture<>();
     CompletableFuture<Void> held = cluster.holdSwaps("buckets/" + uuid + "/1", secondBucket);
 
     send(request("w@1:1", rowIn(0) + rowIn(1), "keep-alive") + request("w@0:2", rowIn(0), "close"));
     held.get();
-    // A node that kept the order would not log the second write yet, so this wait has an end.
-    for (int tries = 0; tries < 500 && !isInFirstBucket("w@0:2"); tries++) {
-      Thread.sleep(20);
+    // The second write has had time to pass the first once several later ones are acknowledged.
+    for (int n = 0; n < 5; n++) {
+      assertThat(cluster.write(0, "a.other", "w:" + n, row("r", 1)).status()).isEqualTo(200);
     }
     secondBucket.complete(null);
 
     assertThat(Pattern.compile("\"bucket\":0,[^}]*\"offset\":(\\d+)").matcher(answers()).results())
         .map(offset -> offset.group(1))
         .containsExactly("0", "1");
+  }
+
+  /** Among them are large, bad and repeated writes, and some that add columns. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void soAreWritesOfEveryKindThroughChangesOfTheTable(int node, boolean doubling) throws Exception {
+    cluster.start("node-1");
+    cluster.set("a", "t", "firth.unknown-fields", "add");
+    socket.close();
+    socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port(node));
+    FutureTask<String> answers = new FutureTask<>(this::answers);
+    Thread.startVirtualThread(answers);
+    Random random = new Random(1);
+
+    for (int n = 0; n < 300; n++) {
+      String rows =
+          random
+              .ints(random.nextInt(8) == 0 ? 6 : 1, 0, 4)
+              .mapToObj(key -> row("r" + key, 1))
+              .collect(joining());
+      if (n % 70 == 30) {
+        rows = rows.replace("value", "added" + n);
+      }
+      String request =
+          request("w" + n % 3 + ":" + n, rows.repeat(n % 50 == 0 ? 10_000 : 1), "keep-alive");
+      send(request.repeat(n % 11 == 0 ? 2 : 1));
+      if (n % 23 == 0) {
+        send(request("bad:" + n, "{}", "keep-alive"));
+      }
+      if (doubling && n == 150) {
+        cluster.set("a", "t", "firth.buckets", "4");
+      }
+    }
+    send(request("w:300", row("r", 1), "close"));
+
+    Map<Integer, Integer> ends = new HashMap<>();
+    List<String> bodies =
+        Pattern.compile("\\{\"id\":\"w.*}")
+            .matcher(answers.get())
+            .results()
+            .map(MatchResult::group)
+            .toList();
+    assertThat(bodies).hasSize(329).noneMatch(body -> body.contains("\"retry\":false"));
+    for (String body : bodies) {
+      for (JsonNode part : new TestCluster.Reply(200, body).json().path("parts")) {
+        if (!part.get("duplicate").asBoolean()) {
+          int offset = part.get("offset").asInt();
+          Integer end = ends.put(part.get("bucket").asInt(), offset + part.get("rows").asInt());
+          assertThat(offset).as(body).isGreaterThanOrEqualTo(end == null ? 0 : end);
+        }
+      }
+    }
+    assertThat(ends).isNotEmpty();
   }
 
   @Test
@@ -78,11 +139,6 @@ class OverlappingWritesTest {
     send("\n");
 
     assertThat(answers()).startsWith("HTTP/1.1 400");
-  }
-
-  private boolean isInFirstBucket(String id) throws Exception {
-    String question = "{\"bucket\": 0, \"ids\": [\"" + id + "\"]}";
-    return cluster.send(0, "POST", TABLE + "/written", question).text().contains("[true]");
   }
 
   private static String rowIn(int bucket) {

@@ -53,7 +53,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The table has one bucket, so one of the two nodes forwards whatever it lets in. */
 @Timeout(60)
@@ -358,7 +357,6 @@ class SecurityTest {
   }
 
   @Test
-  @ExpectedToFail("Comparing it with a first try spends its rate, and the refusal is counted again")
   void aWriteForADroppedColumnIsRefusedThoughItTakesItsWholeRate() throws Exception {
     cluster.createTable("fleet.narrowed", 1);
     cluster.addColumn("fleet", "narrowed", "note");

@@ -223,7 +223,11 @@ final class TestCluster implements AutoCloseable {
   }
 
   void set(String namespace, String table, String property, String value) throws Exception {
-    var update = Map.of("action", "set-properties", "updates", Map.of(property, value));
+    set(namespace, table, Map.of(property, value));
+  }
+
+  void set(String namespace, String table, Map<String, String> properties) throws Exception {
+    var update = Map.of("action", "set-properties", "updates", properties);
     byte[] commit = Json.write(Map.of("requirements", List.of(), "updates", List.of(update)));
     String path = "/iceberg/v1/namespaces/" + namespace + "/tables/" + table;
     Reply reply = sendAsNode("POST", path, new String(commit, UTF_8));

@@ -229,13 +229,12 @@ class TrueRetriesTest {
   }
 
   @Test
-  void aWriteWhosePathsTheLastReleaseShortened() throws Exception {
+  void aWriteThatOnlyTheLastReleaseWouldHaveStoredAlikeIsNone() throws Exception {
     create("t.paths", "v list<list<struct<a int>>>");
     cluster.set("t", "paths", "firth.unknown-fields", "rescue");
     assertThat(post("t.paths", "[[{}]], \"_rescued\": \"{\\\"v[0].u\\\":1}\"")).isEqualTo("new");
 
-    assertThat(post("t.paths", "[[{\"u\":1}]]")).isEqualTo("duplicate");
-    assertThat(post("t.paths", "[[{\"u\":2}]]")).isEqualTo("id_reused");
+    assertThat(post("t.paths", "[[{\"u\":1}]]")).isEqualTo("id_reused");
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.firth.rows.text.FloatTies;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.server.auth.Caller;
+import dev.firth.server.auth.RateCharge;
 import dev.firth.server.ingest.Destination;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Receipt;
@@ -19,6 +20,7 @@ import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Write;
 import dev.firth.server.ingest.WriteId;
 import dev.firth.server.net.Refusals;
+import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
@@ -42,6 +44,7 @@ final class HttpWrite {
           ErrorCode.INVALID,
           ErrorCode.TOO_LARGE,
           ErrorCode.CONFLICT,
+          ErrorCode.OUT_OF_ORDER,
           ErrorCode.STALE_TABLE,
           ErrorCode.STALE_REVISION);
 
@@ -55,13 +58,22 @@ final class HttpWrite {
   private final Caller caller;
   private final Executor io;
   private final boolean granted;
+  private final WritePipeline.Entry entry;
   private final TableName table;
+  private final RateCharge charge;
   private final String contentType;
   private final Function<byte[], Conversion.Source> format;
 
   /** {@code body} is the request's, decompressed. */
   HttpWrite(
-      Intake intake, ApiRequest request, byte[] body, Caller caller, Executor io, boolean granted) {
+      Intake intake,
+      ApiRequest request,
+      byte[] body,
+      Caller caller,
+      Executor io,
+      boolean granted,
+      WritePipeline.Entry entry) {
+    this.entry = entry;
     this.intake = intake;
     this.request = request;
     this.body = body;
@@ -69,6 +81,7 @@ final class HttpWrite {
     this.io = io;
     this.granted = granted;
     table = TableName.parse(request.path().getFirst());
+    charge = new RateCharge(caller, table);
     contentType = request.headers().getOrDefault("content-type", "").toLowerCase(Locale.ROOT);
     format = formatOf(contentType);
   }
@@ -85,7 +98,7 @@ final class HttpWrite {
 
   private Receipt countIfRefused(Receipt receipt) {
     if (receipt.isRefused(ErrorCode.INVALID) || receipt.isRefused(ErrorCode.TOO_LARGE)) {
-      caller.spend(table, body.length);
+      charge.raiseTo(body.length);
     }
     return receipt;
   }
@@ -98,9 +111,8 @@ final class HttpWrite {
             receipt -> {
               boolean known =
                   receipt.parts() != null
-                      ? !receipt.parts().isEmpty()
-                      : receipt.isRefused(ErrorCode.ID_REUSED)
-                          || receipt.isRefused(ErrorCode.CONFLICT);
+                      || receipt.isRefused(ErrorCode.ID_REUSED)
+                      || receipt.isRefused(ErrorCode.CONFLICT);
               return known || receipt.asksForRetry() ? completedFuture(receipt) : send(id);
             });
   }
@@ -185,7 +197,7 @@ final class HttpWrite {
     }
 
     private CompletableFuture<Receipt> addColumnsAndSend(Target target) {
-      caller.spend(table, 0);
+      charge.raiseTo(body.length);
       return intake
           .evolution()
           .addColumns(target, sent, io)
@@ -268,25 +280,29 @@ final class HttpWrite {
 
     private CompletableFuture<Receipt> compare(Write write, Receipt ifNew) {
       return handIn(write.asRepeat())
-          .thenApply(receipt -> receipt.isTurnedBack() ? ifNew : receipt);
+          .thenApply(receipt -> receipt.isTurnedBack() || receipt.isEmpty() ? ifNew : receipt);
     }
 
     private CompletableFuture<Receipt> handIn(Write write) {
       if (write.isEmpty()) {
-        return completedFuture(Receipt.empty(id));
+        charge.raiseTo(body.length);
+        return intake.firstTries().answerEmpty(sent.id(), write.target(), io);
       }
-      caller.spend(table, write.bytes());
+      charge.raiseTo(write.bytes());
       Share share = write.share(Place.ALONE);
       Destination destination = Destination.of(share, request.body().length);
-      return intake
-          .submit(granted ? share.asGranted() : share, write.badRows(), io)
-          .thenApply(
-              receipt -> {
-                intake
-                    .crowds()
-                    .note(table, id, receipt.callsForAsking() ? destination : null, intake.nowMs());
-                return receipt;
-              });
+      // Rows that are only compared get no offset, and so need not wait for their turn.
+      CompletableFuture<Receipt> answer =
+          write.claim() == Basis.Claim.NEW
+              ? entry.submit(write, granted)
+              : intake.submit(granted ? share.asGranted() : share, write.badRows(), io);
+      return answer.thenApply(
+          receipt -> {
+            intake
+                .crowds()
+                .note(table, id, receipt.callsForAsking() ? destination : null, intake.nowMs());
+            return receipt;
+          });
     }
   }
 }

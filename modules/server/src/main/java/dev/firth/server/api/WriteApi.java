@@ -39,10 +39,17 @@ public final class WriteApi implements Router.Upload {
 
   private final Intake intake;
   private final Crowds crowds;
+  private final WritePipeline pipeline;
 
   public WriteApi(Intake intake) {
     this.intake = intake;
     crowds = intake.crowds();
+    pipeline = new WritePipeline(intake);
+  }
+
+  @Override
+  public Router.Upload forConnection() {
+    return new WriteApi(intake);
   }
 
   @Override
@@ -97,18 +104,23 @@ public final class WriteApi implements Router.Upload {
       id = WriteId.madeFor(caller);
     }
     BodyBudget.Claim memory = intake.budget().open();
+    WritePipeline.Entry entry = pipeline.enter(request.path().getFirst(), io);
     return Futures.done()
         .thenRun(() -> caller.requireWrite(TableName.parse(request.path().getFirst()), id.text()))
         .thenRun(() -> caller.spend(TableName.parse(request.path().getFirst()), 0))
         .thenCompose(_ -> bodyOf(request, caller, memory, io))
         .thenCompose(
             body -> {
-              HttpWrite write = new HttpWrite(intake, request, body, caller, io, granted);
+              HttpWrite write = new HttpWrite(intake, request, body, caller, io, granted, entry);
               return quotedId(header, caller) instanceof String quoted
                   ? write.sendUnlessStoredAs(quoted, id)
                   : write.send(id);
             })
-        .whenComplete((_, _) -> memory.release())
+        .whenComplete(
+            (_, _) -> {
+              memory.release();
+              io.execute(entry::leave);
+            })
         .exceptionally(error -> Receipt.refused(id.text(), Refusals.of(error)))
         .thenApply(
             receipt ->

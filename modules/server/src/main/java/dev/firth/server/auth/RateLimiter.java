@@ -91,6 +91,12 @@ public final class RateLimiter {
     return null;
   }
 
+  /** Counts more bytes of a write that has passed. */
+  void add(@Nullable String key, TableName table, long bytes) {
+    long nowNs = clockNs.getAsLong();
+    bucketsOf(key, table, nowNs).forEach(bucket -> bucket.take(bytes, nowNs));
+  }
+
   /** How many bytes would pass now. */
   long available(@Nullable String key, TableName table) {
     long nowNs = clockNs.getAsLong();

@@ -55,6 +55,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final BooleanSupplier leaving;
   private final Calls calls;
   private final ResponseQueue responses;
+  private final Map<Router.Upload, Router.Upload> uploads = new HashMap<>(0);
   private @Nullable Incoming incoming;
   private boolean upgrading;
 
@@ -190,15 +191,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       Connections.used(context.channel());
     }
     Body body = new Body(budget.openFor(Refusals.closer(context.channel())), length);
-    Incoming request =
-        new Incoming(head, route, route.endpoint(), caller, body, calls.begin(route.endpoint()));
+    Router.Endpoint endpoint =
+        route.endpoint() instanceof Router.Upload shared
+            ? uploads.computeIfAbsent(shared, Router.Upload::forConnection)
+            : route.endpoint();
+    Incoming request = new Incoming(head, route, endpoint, caller, body, calls.begin(endpoint));
     incoming = request;
     long headBytes = RequestDecoder.bytesOf(head);
     if (length != 0 || !responses.isEmpty() || headBytes > USUAL_HEAD_BYTES) {
       body.addHead(headBytes);
     }
     CompletableFuture<Router.Endpoint> turn =
-        length != 0 && route.endpoint() instanceof Router.Upload upload
+        length != 0 && endpoint instanceof Router.Upload upload
             ? upload.awaitTurn(route.arguments(), headers, length, caller, context.executor())
             : null;
     if (turn == null) {

@@ -27,6 +27,11 @@ public final class Router {
 
   /** An endpoint whose answers are short, and whose senders may have to wait for their turn. */
   public interface Upload extends Endpoint {
+    /** What is to serve all of one connection's requests. */
+    default Upload forConnection() {
+      return this;
+    }
+
     /**
      * Called on {@code io} before a body is read. Null means that it may be read at once. Otherwise
      * the future completes on {@code io}, with what is to handle the request or with a refusal.

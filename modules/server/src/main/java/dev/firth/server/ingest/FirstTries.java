@@ -32,8 +32,8 @@ import org.apache.commons.codec.digest.DigestUtils;
  * Recognises a retry that the table would now turn into other rows than it did at first, or refuse.
  * A field that was rescued may have become a column, for example, or a bad row may now fit. The
  * owner says which schema the first try had, and the retry is converted to that schema again, under
- * each of the rules that the table has had, and as 0.4.0 read it. Its methods are called on the I/O
- * thread that they take.
+ * each of the rules that the table has had, and as 0.4.0 read it, which counts only if that release
+ * logged the first try. Its methods are called on the I/O thread that they take.
  */
 public final class FirstTries {
   private static final List<ErrorCode> IN_DOUBT =
@@ -77,6 +77,28 @@ public final class FirstTries {
                                 io))
             .exceptionally(error -> Receipt.refused(receipt.id(), Refusals.of(error)));
     return intake.holding(Receipt.BAD_ROW_BYTES * receipt.badRows().size(), verdict);
+  }
+
+  /**
+   * Answers a write without rows. It stores nothing, not even its ID, so it cannot be the write
+   * that has used that ID. The future never fails.
+   */
+  public CompletableFuture<Receipt> answerEmpty(WriteId id, Target target, Executor io) {
+    if (!id.given()) {
+      return completedFuture(Receipt.empty(id.text()));
+    }
+    return ask(id, target, 1, io)
+        .thenApply(answer -> Receipt.of(id.text(), answer))
+        .thenApply(
+            receipt -> {
+              if (receipt.isTurnedBack()) {
+                return Receipt.empty(id.text());
+              } else if (receipt.error() != null && !receipt.isRefused(ErrorCode.CONFLICT)) {
+                return receipt;
+              }
+              String reason = "The ID '%s' was used for a write that had rows".formatted(id.text());
+              return Receipt.refused(id.text(), new FirthException(ErrorCode.ID_REUSED, reason));
+            });
   }
 
   /**
@@ -135,9 +157,13 @@ public final class FirstTries {
       }
     }
     return Stream.<Function<Sent, Write>>concat(
-            readings.stream().map(reading -> sent -> sent.convert(reading.get())),
+            readings.stream().map(reading -> sent -> sent.convert(reading.get()).asRepeat()),
             readings.stream()
-                .map(reading -> sent -> LegacyReading.of(() -> sent.convert(reading.get()))))
+                .map(
+                    reading ->
+                        sent ->
+                            LegacyReading.of(() -> sent.convert(reading.get()))
+                                .as(Basis.Claim.LEGACY_REPEAT)))
         .iterator();
   }
 
@@ -178,7 +204,7 @@ public final class FirstTries {
       if (write.isEmpty() || !compared.add(HexFormat.of().formatHex(digest))) {
         throw new FirthException(ErrorCode.ID_REUSED, "These are not the first try's rows");
       }
-      return write.asRepeat();
+      return write;
     }
   }
 }

@@ -87,6 +87,12 @@ public record Receipt(
     return isRefused(ErrorCode.STALE_REVISION);
   }
 
+  /** Whether it acknowledges a write without rows. */
+  @JsonIgnore
+  public boolean isEmpty() {
+    return parts != null && parts.isEmpty();
+  }
+
   public boolean isRefused(ErrorCode code) {
     return error != null && error.code().equals(code.text());
   }

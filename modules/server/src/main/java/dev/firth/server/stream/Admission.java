@@ -64,10 +64,15 @@ final class Admission {
   }
 
   private void refuse(Request request, int tag, Throwable error) {
-    Answer.Refusal refusal =
-        Refusals.answer(
-            caller.countRefused(
-                request.table().name(), request.rows().remaining(), Refusals.of(error)));
+    refuseCounted(
+        request,
+        tag,
+        caller.countRefused(
+            request.table().name(), request.rows().remaining(), Refusals.of(error)));
+  }
+
+  private void refuseCounted(Request request, int tag, Throwable error) {
+    Answer.Refusal refusal = Refusals.answer(error);
     server.stats.refused(request.table().name().toString(), refusal.code(), refusal.message());
     answers.send(tag, refusal);
   }
@@ -164,6 +169,11 @@ final class Admission {
     Share share = checked.share();
     caller.requireOwnRows(checked.schema(), share.rows(), share.rowCount());
     caller.spend(share.table().name(), share.rows().remaining());
+    relay(checked, tag);
+  }
+
+  private void relay(CheckedShare checked, int tag) {
+    Share share = checked.share();
     Answer ifNew = checked.ifNew() == null ? null : Refusals.answer(checked.ifNew());
     // A coordinator keeps its rows. They are copied here, where the check has left them in the
     // cache.
@@ -225,15 +235,26 @@ final class Admission {
         return;
       }
       next.memory().release();
-      try {
-        submit(checked.join(), next.tag());
-      } catch (RuntimeException e) {
-        refuse(next.share(), next.tag(), e);
-      }
+      settle(next.share(), next.tag(), checked);
     }
     if (queue.isEmpty()) {
       held.remove(name);
       held = held.isEmpty() ? null : held;
+    }
+  }
+
+  /** Typed JSON has had its rows' keys checked, and has been counted, in its conversion. */
+  private void settle(Share share, int tag, CompletableFuture<CheckedShare> checked) {
+    if (share.schemaId() == TypedJson.SCHEMA_ID) {
+      Futures.on(
+          checked.thenAccept(rows -> relay(rows, tag)),
+          _ -> {},
+          error -> refuseCounted(share, tag, error));
+    } else {
+      Futures.on(
+          checked.thenAccept(rows -> submit(rows, tag)),
+          _ -> {},
+          error -> refuse(share, tag, error));
     }
   }
 }

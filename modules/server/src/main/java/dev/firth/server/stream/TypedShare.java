@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.firth.rows.JsonRows;
 import dev.firth.runtime.Futures;
 import dev.firth.server.auth.Caller;
+import dev.firth.server.auth.RateCharge;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Sent;
 import dev.firth.server.ingest.Target;
@@ -27,6 +28,7 @@ import java.util.concurrent.Executor;
 final class TypedShare {
   private final Share share;
   private final Sent sent;
+  private final RateCharge charge;
   private final Intake intake;
   private final Executor thread;
 
@@ -39,6 +41,7 @@ final class TypedShare {
     this.share = share;
     this.intake = intake;
     this.thread = thread;
+    charge = new RateCharge(caller, share.table().name());
     sent =
         new Sent(
             WriteId.of(share.id()),
@@ -47,11 +50,18 @@ final class TypedShare {
             _ -> JsonRows.typed(share.rows()));
   }
 
+  /** It also counts the share against its sender's rates, whether or not it fits. */
   CompletableFuture<CheckedShare> convert() {
     CompletableFuture<Target> found = intake.targets().find(share.table(), this::hasBucket);
-    return found.isDone()
-        ? found.thenCompose(target -> convert(target, true))
-        : onThread(found).thenCompose(target -> convert(target, true));
+    return (found.isDone() ? found : onThread(found))
+        .thenCompose(target -> convert(target, true))
+        .exceptionallyCompose(
+            error -> {
+              if (Refusals.of(error).code().isMisfit()) {
+                charge.raiseTo(sent.bytes());
+              }
+              return failedFuture(error);
+            });
   }
 
   private boolean hasBucket(Target target) {
@@ -72,7 +82,7 @@ final class TypedShare {
   /** A later revision may take the rows: one with new columns, or one that this node has missed. */
   private CompletableFuture<CheckedShare> convertAgain(Target tried, Throwable error) {
     if (Futures.cause(error) instanceof Sent.NeedsColumns) {
-      sent.caller().spend(share.table().name(), 0);
+      charge.raiseTo(sent.bytes());
       return intake
           .evolution()
           .addColumns(tried, sent, thread)
@@ -90,6 +100,7 @@ final class TypedShare {
     if (write.isEmpty()) {
       throw new FirthException(ErrorCode.INVALID, "A share needs at least one row");
     }
+    charge.raiseTo(write.bytes());
     Share rows = write.spreadShare(share.bucket(), share.place());
     return new CheckedShare(
         share.granted() ? rows.asGranted() : rows, write.target().schema(), null);

@@ -1,0 +1,137 @@
+package dev.firth.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
+import com.google.protobuf.TextFormat;
+import dev.firth.runtime.Json;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes that only resemble the one that has used their ID. */
+@Timeout(120)
+class ReusedIdsTest {
+  private static final String DESCRIPTOR =
+      """
+      file {
+        name: "t.proto" syntax: "proto2"
+        message_type {
+          name: "Row"
+          field { name: "robot" number: 1 type: TYPE_STRING }
+          field { name: "value" number: 2 type: TYPE_INT32 }
+        }
+      }
+      """;
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = withTable(2);
+  }
+
+  private static TestCluster withTable(int nodes) throws Exception {
+    TestCluster cluster = new TestCluster(nodes, null);
+    cluster.createTable("a.t", 2);
+    byte[] files = TextFormat.parse(DESCRIPTOR, FileDescriptorSet.class).toByteArray();
+    cluster.set(
+        "a",
+        "t",
+        Map.of(
+            "firth.protobuf.message",
+            "Row",
+            "firth.protobuf.descriptor",
+            Base64.getEncoder().encodeToString(files)));
+    return cluster;
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "integer, 0a01721005,       0a0172108580808010",
+    "text,    0a03efbfbd1005,   0a01ff1005"
+  })
+  void protobufThatAnEarlierReleaseReadAlikeIsNoDuplicate(String name, String first, String other)
+      throws Exception {
+    for (int home = 0; home < 2; home++) {
+      String id = name + "@" + home + ":1";
+      assertThat(postProtobuf(cluster, 0, id, first).text()).contains("\"duplicate\":false");
+
+      for (int node = 0; node < 2; node++) {
+        assertThat(postProtobuf(cluster, node, id, other).code()).isEqualTo("invalid");
+        assertThat(postProtobuf(cluster, node, id, first).text()).contains("\"duplicate\":true");
+      }
+    }
+  }
+
+  /** That release stored 2^32 + 5 as 5, and its records lack the flags that are removed here. */
+  @Test
+  void theRetryOfAWriteThatAnEarlierReleaseChangedIsADuplicate() throws Exception {
+    try (TestCluster upgraded = withTable(1)) {
+      assertThat(postProtobuf(upgraded, 0, "r:1", "0a01721005").status()).isEqualTo(200);
+      upgraded.server(0).drain().join();
+      Map<String, byte[]> store = upgraded.backup();
+      store.replaceAll((key, bytes) -> key.startsWith("buckets/") ? withoutFlags(bytes) : bytes);
+      upgraded.restore(store);
+
+      assertThat(postProtobuf(upgraded, 0, "r:1", "0a0172108580808010").text())
+          .contains("\"duplicate\":true");
+      assertThat(postProtobuf(upgraded, 0, "r:1", "0a0172108680808010").code())
+          .isEqualTo("invalid");
+    }
+  }
+
+  private static byte[] withoutFlags(byte[] bucketRecord) {
+    ObjectNode record = Json.read(bucketRecord, ObjectNode.class);
+    record.remove("crc32c");
+    ObjectNode ids = record.withObjectProperty("ids");
+    ids.remove("strict");
+    for (String names : List.of("digests", "recent")) {
+      ids.get(names).forEach(name -> ((ArrayNode) name).remove(name.size() - 1));
+    }
+    return Json.write(record);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aWriteOfNoRowsIsRefusedUnderAUsedIdAndUsesNone(int node) throws Exception {
+    String compare = "/api/tables/a.t/writes?compare=true";
+    String id = "empty:" + node;
+    String[] headers = {"Idempotency-Key", id, "Content-Type", "application/json"};
+    try (FlightWriter flight = new FlightWriter(cluster, node, null, "a.t", "robot")) {
+      flight.send(id);
+      assertThat(flight.read().get("parts")).isEmpty();
+      assertThat(cluster.write(node, "a.t", id, "").status()).isEqualTo(200);
+      assertThat(cluster.send(node, "POST", compare, "[]", headers).code()).isEqualTo("not_found");
+      assertThat(cluster.write(node, "a.t", id, TestCluster.row("r", 1)).text())
+          .contains("\"duplicate\":false");
+
+      flight.send(id);
+      assertThat(flight.read().at("/error/code").asText()).isEqualTo("id_reused");
+      assertThat(cluster.write(node, "a.t", id, "\n").code()).isEqualTo("id_reused");
+      assertThat(cluster.send(node, "POST", compare, "[]", headers).code()).isEqualTo("id_reused");
+    }
+  }
+
+  private static TestCluster.Reply postProtobuf(
+      TestCluster cluster, int node, String id, String hex) throws Exception {
+    String[] headers = {"Idempotency-Key", id, "Content-Type", "application/x-protobuf"};
+    return cluster.send(
+        node, "POST", "/api/tables/a.t/writes", HexFormat.of().parseHex(hex), headers);
+  }
+}
