@@ -1,6 +1,6 @@
 # A write of no rows was acknowledged under a used ID
 
-**Found by** the test of the fixes to rows. An empty body got 200 under any ID, also with `?compare=true`, and so did an empty Flight batch. A sender whose retry had lost its rows was told that all was well.
+**Found by** the check of clients' records against the promises. An empty body got 200 under any ID, also with `?compare=true`, and so did an empty Flight batch. A sender whose retry had lost its rows was told that all was well.
 
 **Cause:** the node answered without asking the ID's owner.
 
