@@ -1,8 +1,6 @@
 """A backup that is taken as the manual says restores every acknowledged row, and its write IDs."""
 
-import contextlib
 import itertools
-import json
 import os
 import random
 import signal
@@ -17,9 +15,7 @@ from pyarrow import fs
 import firth
 from dev_cluster import DevCluster, await_exit, dev_cluster, eventually
 from test_damage import create, damage, get, put, write
-from test_kafka_consumers import create as create_numbered
-from test_kafka_consumers import write as write_numbers
-from test_kafka_groups import group_offset, member, next_record
+from test_kafka_groups import group_offset
 from test_manual import examples, run_example
 
 
@@ -107,34 +103,6 @@ def test_a_writer_notices_a_restore_though_its_offsets_are_refilled(tmp_path: Pa
                 writer.write({"robot": "r"}).result()
             with pytest.raises(firth.FirthError, match="gone back"):
                 writer.flush()
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="A Kafka position is only an offset"
-)
-def test_a_kafka_member_that_lives_through_a_restore_skips_no_row(tmp_path: Path) -> None:
-    with dev_cluster(tmp_path, nodes=1) as cluster, contextlib.ExitStack() as members:
-        create_numbered(cluster, "test.kept", 1)
-        write_numbers(cluster, "test.kept", range(1))
-        consumer = members.enter_context(member(cluster, "test.kept", "consumer")).consumer
-        eventually(lambda: next_record(consumer), "the row that will be kept", 120)
-        node = cluster.nodes[0]
-        port = int(node.http.rpartition(":")[2])
-        node.stop()
-        backup = {key: get(cluster, key) for key in keys(cluster)}
-        with cluster.serving(node.name, port, node.kafka):
-            write_numbers(cluster, "test.kept", range(1, 2))
-            eventually(lambda: next_record(consumer), "the row that will be lost", 120)
-            consumer.pause(consumer.assignment())
-
-        put_back(cluster, backup)
-
-        with cluster.serving(node.name, port, node.kafka), members:
-            write_numbers(cluster, "test.kept", range(10, 12))
-            consumer.resume(consumer.assignment())
-            first = eventually(lambda: next_record(consumer), "a new row", 120)
-        if json.loads(first.value())["n"] != 10:
-            pytest.fail("The member skipped the first row after the restore")
 
 
 def three_free_ports() -> int:

@@ -9,7 +9,7 @@ Node records are never deleted, so a store that lacks that heartbeat is a copy f
 
 | Option | Verdict |
 |---|---|
-| A command to run after each restore | It can be forgotten, and nodes serve before it runs. Not built. |
+| A command to run after each restore | It can be forgotten, and nodes serve before it runs. Not built at first. |
 | Let offsets jump at a restore, as [for a reused name](../decisions/offsets-of-a-reused-name.md) | It would cover Kafka's consumers too, but needs that command, and gaps in every log. Not built. |
 | Keep a hash of the last row | New columns and erasures change the row. Not built. |
 | Stamp positions with the time, and record the cluster's outages | It rests on clocks. Not built. |
@@ -18,8 +18,8 @@ Node records are never deleted, so a store that lacks that heartbeat is a copy f
 
 **Not covered:**
 
-- Kafka's clients carry no stamp, and a restored cluster looks to them like a restarted one. The test of the clients showed that a group's member skipped 10 of 20 rows, though it was restarted afterwards as the manual then said. Stopping them first is now a step of the restore, and `test_a_kafka_member_that_lives_through_a_restore_skips_no_row` is expected to fail.
+- Kafka's clients carry no stamp, and a restored cluster looks to them like a restarted one. The test of the clients showed that a group's member skipped 10 of 20 rows, though it was restarted afterwards as the manual then said. [A later fix](kafka-clients-across-a-restore.md) covers them.
 - A writer still misses that its writes are gone, if others have refilled their offsets. It could ask `written` for its last ID after each reconnect. That was not tried, and `test_a_writer_notices_a_restore_though_its_offsets_are_refilled` is expected to fail.
-- A backup of a running cluster has the heartbeat that was current then. A position that last moved before the next one passes: within 0.4 s on an owner, and 4 s on a spare. At first that was twice as long, because I took a takeover for one swap. `StampsTest.anAnswerJustAfterASnapshotOfARunningNodeIsOfAnUndonePast` is expected to fail.
+- A backup of a running cluster has the heartbeat that was current then. A position that last moved before the next one passes: within 0.4 s on an owner, and 4 s on a spare. At first that was twice as long, because I took a takeover for one swap. The same later fix closes this window.
 
 **Tests:** `StampsTest`, and `test_a_backup_is_restored_over_a_store_that_has_moved_on`, with the positions of both clients.

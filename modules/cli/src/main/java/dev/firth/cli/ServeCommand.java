@@ -8,7 +8,6 @@ import dev.firth.runtime.MemoryUse;
 import dev.firth.server.NodeServer;
 import dev.firth.server.ServerSettings;
 import dev.firth.server.net.Connections;
-import dev.firth.store.s3.Encryption;
 import dev.firth.store.s3.S3Settings;
 import dev.firth.store.s3.S3Store;
 import java.io.IOException;
@@ -50,29 +49,13 @@ final class ServeCommand implements Callable<Integer> {
   /** As MaxRAMPercentage in bin/jvm.options. {@link MemoryUse} divides that heap. */
   private static final int HEAP_PERCENT = 40;
 
-  @Option(
-      names = "--store",
-      required = true,
-      paramLabel = "s3://BUCKET/PREFIX",
-      description = "Where the cluster keeps everything.")
-  URI location = URI.create("");
-
-  @Mixin StoreOptions store = new StoreOptions();
+  @Mixin PrefixOptions prefix = new PrefixOptions();
 
   @Option(
       names = "--reader-endpoint",
       paramLabel = "URL",
       description = "The store's address that the catalog gives its clients (--endpoint).")
   @Nullable URI readerEndpoint;
-
-  @Option(
-      names = "--sse",
-      paramLabel = "ALGORITHM",
-      description = "Ask for server-side encryption: AES256, aws:kms or aws:kms:dsse.")
-  @Nullable String sse;
-
-  @Option(names = "--sse-kms-key-id", paramLabel = "KEY", description = "The KMS key for --sse.")
-  @Nullable String sseKmsKeyId;
 
   @Option(names = "--name", description = "The node's name in logs and status (its address).")
   @Nullable String name;
@@ -96,9 +79,9 @@ final class ServeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    store.followEnvironment(System.getenv());
+    prefix.store.followEnvironment(System.getenv());
     ServerSettings settings = settings();
-    S3Settings s3 = store.settings(location, new Encryption(sse, sseKmsKeyId));
+    S3Settings s3 = prefix.settings();
     CompilerDirectives.install();
     NodeServer server = new NodeServer(settings, threads -> new S3Store(s3, threads));
     if (listen.kafka() instanceof InetSocketAddress kafka) {
@@ -165,13 +148,14 @@ final class ServeCommand implements Callable<Integer> {
   /** PyIceberg and Iceberg for Java name the region differently. */
   private Map<String, String> readerConfig() {
     Map<String, String> config =
-        new TreeMap<>(Map.of("s3.region", store.region, "client.region", store.region));
-    URI endpoint = readerEndpoint == null ? store.endpoint : readerEndpoint;
+        new TreeMap<>(
+            Map.of("s3.region", prefix.store.region, "client.region", prefix.store.region));
+    URI endpoint = readerEndpoint == null ? prefix.store.endpoint : readerEndpoint;
     if (endpoint != null) {
       config.put("s3.endpoint", endpoint.toString());
       config.put("s3.path-style-access", "true");
     }
-    config.putAll(new Encryption(sse, sseKmsKeyId).properties());
+    config.putAll(prefix.encryption().properties());
     return config;
   }
 }

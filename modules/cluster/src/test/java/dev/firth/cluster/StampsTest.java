@@ -3,16 +3,19 @@ package dev.firth.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.firth.cluster.follow.Restores;
 import dev.firth.cluster.follow.Stamps;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Progress;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
+import dev.firth.runtime.Timing;
 import dev.firth.store.Storage;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StampsTest {
   private static final String OTHER = "00000000000000aa";
@@ -48,16 +51,32 @@ class StampsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "All answers between two heartbeats have one stamp",
-      withExceptions = AssertionError.class)
   void anAnswerJustAfterASnapshotOfARunningNodeIsOfAnUndonePast() {
     Stamps running = new Stamps(storage, () -> new Stamps.Stamp(OTHER, 5));
     store(NodeRecord.State.LIVE, 5);
     String afterSnapshot = running.now();
 
+    loop.await(markRestored());
+    assertRefused(afterSnapshot, "gone back");
     store(NodeRecord.State.FROZEN, 6);
     assertRefused(afterSnapshot, "gone back");
+    loop.await(stamps.require(OTHER + "-4"));
+  }
+
+  @Test
+  void noRestoreIsMarkedWhileANodeRuns() {
+    store(NodeRecord.State.LIVE, 5);
+    CompletableFuture<Void> marked = markRestored();
+    loop.advance(Timing.SPARE_BEAT_MS);
+    store(NodeRecord.State.LIVE, 6);
+
+    assertThatThrownBy(() -> loop.await(marked)).hasMessageContaining("is running");
+    assertThat(loop.await(Restores.load(storage)).epoch()).isZero();
+  }
+
+  private CompletableFuture<Void> markRestored() {
+    var roster = Map.of("format", 5, "members", List.of(new Member(OTHER, "", "", "")));
+    return storage.put("roster", Json.write(roster)).thenCompose(_ -> Restores.add(loop, storage));
   }
 
   private void store(NodeRecord.State state, long counter) {

@@ -1,5 +1,7 @@
 package dev.firth.kafka;
 
+import dev.firth.cluster.follow.Restores;
+import dev.firth.kafka.fetch.EpochEndsApi;
 import dev.firth.kafka.fetch.FetchApi;
 import dev.firth.kafka.fetch.ListOffsetsApi;
 import dev.firth.kafka.group.GroupApis;
@@ -31,20 +33,25 @@ public record KafkaListener(InetSocketAddress address) implements Listener {
             services.loop()::nowMs,
             services.loop().heap(),
             MemoryUse.KAFKA_ANSWERS);
-    List<Api<?>> apis = Futures.callOn(services.loop(), () -> apis(services, answers)).join();
+    Restores restores =
+        Futures.enter(services.loop(), () -> Restores.load(services.node().storage())).join();
+    List<Api<?>> apis =
+        Futures.callOn(services.loop(), () -> apis(services, answers, restores)).join();
     new KafkaPort(services, apis, answers).listen(address);
   }
 
   /** Runs on the loop. */
-  private static List<Api<?>> apis(NodeServices services, BodyBudget answers) {
+  private static List<Api<?>> apis(NodeServices services, BodyBudget answers, Restores restores) {
     Brokers brokers = new Brokers(services);
     List<Api<?>> apis = new ArrayList<>();
-    apis.add(new FetchApi(services, new Redirects(services, brokers), answers).api());
-    apis.add(new ListOffsetsApi(services).api());
+    apis.add(
+        new FetchApi(services, new Redirects(services, brokers), answers, restores.epoch()).api());
+    apis.add(new ListOffsetsApi(services, restores.epoch()).api());
+    apis.add(new EpochEndsApi(services, restores).api());
     apis.add(new ConfigsApi(services).api());
-    apis.addAll(new MetadataApi(services, brokers).apis());
-    apis.addAll(new GroupApis(services, brokers).apis());
-    apis.addAll(new ProduceApi(services, brokers).apis());
+    apis.addAll(new MetadataApi(services, brokers, restores.epoch()).apis());
+    apis.addAll(new GroupApis(services, brokers, restores).apis());
+    apis.addAll(new ProduceApi(services, brokers, restores).apis());
     apis.addAll(new CreateTopicsApi(services).apis());
     return apis;
   }

@@ -5,16 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.client.ClientSettings;
 import dev.firth.client.FirthClient;
 import dev.firth.client.Trust;
+import dev.firth.cluster.follow.Restores;
 import dev.firth.local.Ports;
 import dev.firth.node.NodeSettings;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
 import dev.firth.server.NodeServer;
 import dev.firth.server.ServerSettings;
 import dev.firth.server.auth.Tokens;
 import dev.firth.server.net.Connections;
+import dev.firth.server.net.Threads;
 import dev.firth.server.net.Tls;
+import dev.firth.store.Listed;
 import dev.firth.store.MemoryStore;
+import dev.firth.store.Storage;
 import dev.firth.store.Store;
+import dev.firth.store.Stored;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Keys;
+import dev.firth.wire.TableName;
+import io.netty.buffer.Unpooled;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -47,7 +57,7 @@ public final class KafkaCluster implements AutoCloseable {
     UNUSED_PORT
   }
 
-  private final MemoryStore store = new MemoryStore(System::currentTimeMillis);
+  private MemoryStore store = new MemoryStore(System::currentTimeMillis);
   private final List<NodeServer> servers = new ArrayList<>();
   private final List<Integer> ports = new ArrayList<>();
   private final @Nullable Tokens tokens;
@@ -183,6 +193,52 @@ public final class KafkaCluster implements AutoCloseable {
     return stored;
   }
 
+  /** A copy of the store as it is at one instant. */
+  public MemoryStore backUp() {
+    MemoryStore copy = new MemoryStore(System::currentTimeMillis);
+    MemoryStore from = store;
+    synchronized (from) {
+      for (var page = from.list("", "").join();
+          !page.isEmpty();
+          page = from.list("", page.getLast().key()).join()) {
+        for (Listed object : page) {
+          byte[] bytes = from.get(object.key()).join().orElseThrow().bytes();
+          copy.put(object.key(), Unpooled.wrappedBuffer(bytes)).join();
+        }
+      }
+    }
+    return copy;
+  }
+
+  /** Kills the nodes, and starts them at the same addresses on a backup, as the manual says. */
+  public void restore(MemoryStore backup) throws IOException {
+    servers.forEach(NodeServer::close);
+    servers.clear();
+    store = backup;
+    try (Threads threads = new Threads()) {
+      Loop loop = threads.protocol();
+      Futures.enter(loop, () -> Restores.add(loop, new Storage(loop, backup))).join();
+    }
+    for (int node = 0; node < ports.size(); node++) {
+      start(node, 1_000);
+    }
+  }
+
+  /** Waits until a table's head has a bucket's rows below an offset. */
+  public void awaitCommitted(String table, int bucket, long offset) throws InterruptedException {
+    String key = Keys.head(TableName.parse(table));
+    while (Stored.require(key, store.get(key).join(), Head.class)
+            .value()
+            .visible()
+            .orElseThrow()
+            .progress()
+            .offsets()
+            .get(bucket)
+        < offset) {
+      Thread.sleep(50);
+    }
+  }
+
   @Override
   public void close() {
     http.shutdownNow();
@@ -190,12 +246,13 @@ public final class KafkaCluster implements AutoCloseable {
   }
 
   private Store storeFor(Executor loop) {
+    MemoryStore own = store;
     return (Store)
         Proxy.newProxyInstance(
             Store.class.getClassLoader(),
             new Class<?>[] {Store.class},
             (_, method, arguments) -> {
-              Object answer = method.invoke(store, arguments);
+              Object answer = method.invoke(own, arguments);
               return method.getName().equals("putIf") && ((String) arguments[0]).startsWith("logs/")
                   ? ((CompletableFuture<?>) answer)
                       .thenCombineAsync(afterLogPut.get(), (result, _) -> result, loop)
@@ -208,8 +265,10 @@ public final class KafkaCluster implements AutoCloseable {
   }
 
   private void start(int node, int maxConnections) throws IOException {
-    int port = Ports.reserve(4);
-    ports.add(port);
+    if (node == ports.size()) {
+      ports.add(Ports.reserve(4));
+    }
+    int port = ports.get(node);
     int advertised =
         switch (addresses) {
           case OWN -> kafkaPort(node);

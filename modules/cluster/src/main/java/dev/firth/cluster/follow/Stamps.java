@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Tells whether a follower's offsets were given out in a past that a restore has undone.
  *
  * <p>A stamp names the last stored heartbeat of the node that answered. Node records are never
- * deleted and their counters only rise, so a store that lacks that heartbeat has gone back. Used on
- * the loop.
+ * deleted and their counters only rise, so a store that lacks that heartbeat has gone back. Nor
+ * does the last heartbeat in a backup count if its node ran on, which {@link Restores} tell. Used
+ * on the loop.
  */
 public final class Stamps {
   private static final Pattern TEXT = Pattern.compile("([0-9a-f]{16})-([0-9]{1,18})");
@@ -29,13 +30,17 @@ public final class Stamps {
   /** A heartbeat that is on the store. */
   public record Stamp(String incarnation, long counter) {}
 
+  private final Storage storage;
   private final Supplier<Stamp> lastHeartbeat;
   private final SharedReads<String, Optional<NodeRecord>> records;
 
   /** By incarnation, the highest counter that needs no read of the store. */
   private final Map<String, Long> known = new HashMap<>();
 
+  private @Nullable CompletableFuture<Restores> restores;
+
   public Stamps(Storage storage, Supplier<Stamp> lastHeartbeat) {
+    this.storage = storage;
     this.lastHeartbeat = lastHeartbeat;
     records =
         new SharedReads<>(
@@ -62,9 +67,10 @@ public final class Stamps {
         ? Futures.done()
         : records
             .read(stamp.incarnation())
-            .thenAccept(
-                record -> {
-                  record.ifPresent(this::learn);
+            .thenAcceptBoth(
+                restores(),
+                (record, past) -> {
+                  record.ifPresent(found -> learn(found, past.cutShort(stamp.incarnation())));
                   if (!isKnown(stamp)) {
                     throw new FirthException(
                         ErrorCode.CONFLICT,
@@ -73,20 +79,27 @@ public final class Stamps {
                 });
   }
 
+  private CompletableFuture<Restores> restores() {
+    if (restores == null || restores.isCompletedExceptionally()) {
+      restores = Restores.load(storage);
+    }
+    return restores;
+  }
+
   private boolean isKnown(Stamp stamp) {
     return stamp.counter() <= known.getOrDefault(stamp.incarnation(), -1L);
   }
 
   /** A restore stops every node, so one that beats beside this node has no undone heartbeats. */
-  private void learn(NodeRecord record) {
+  private void learn(NodeRecord record, boolean cutShort) {
+    long counter = record.counter() - (cutShort ? 1 : 0);
     if (record.state() == NodeRecord.State.LIVE) {
-      known.merge(
-          record.member().id(), record.counter(), (was, is) -> is > was ? Long.MAX_VALUE : was);
+      known.merge(record.member().id(), counter, (was, is) -> is > was ? Long.MAX_VALUE : was);
     } else {
       // A drain ends in one swap that is no heartbeat, and a takeover in two.
       boolean takenOver =
           record.state() == NodeRecord.State.RETIRED && !record.progress().draining();
-      known.merge(record.member().id(), record.counter() - (takenOver ? 2 : 1), Math::max);
+      known.merge(record.member().id(), counter - (takenOver ? 2 : 1), Math::max);
     }
   }
 

@@ -16,6 +16,8 @@ import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.store.Stored;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
@@ -98,6 +100,19 @@ public final class StoredRoster {
   /** The members as of a moment after this call. */
   public CompletableFuture<List<Member>> readMembers() {
     return refresh().thenApply(_ -> roster.members());
+  }
+
+  /** The members, for a tool that is none. Fails if no cluster has ever run on the store. */
+  public static CompletableFuture<List<Member>> members(Storage storage) {
+    return storage
+        .get(KEY)
+        .thenApply(
+            found -> {
+              if (found.isEmpty()) {
+                throw new FirthException(ErrorCode.NOT_FOUND, storage.uri("") + " has no cluster");
+              }
+              return Stored.require(KEY, found, Body.class).value().members();
+            });
   }
 
   /** Adds this incarnation, whose record must exist, and follows the roster from then on. */

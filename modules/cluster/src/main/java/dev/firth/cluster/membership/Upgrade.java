@@ -3,7 +3,6 @@ package dev.firth.cluster.membership;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.runtime.Futures;
-import dev.firth.runtime.Timing;
 import dev.firth.store.Stored;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -35,39 +34,17 @@ public final class Upgrade {
     return error.getCause() instanceof StillRunning;
   }
 
-  /** Fails if any of the members is heard from. A spare may be silent for seconds on purpose. */
+  /** Fails if any of the members is heard from. */
   static CompletableFuture<Void> requireStopped(Context context, List<Member> members) {
-    return live(context, members)
-        .thenCompose(
-            live ->
-                Futures.each(
-                    live,
-                    before ->
-                        requireSilent(context, before, Timing.SILENT_MS)
-                            .thenCompose(
-                                _ -> requireSilent(context, before, Timing.SPARE_BEAT_MS))));
+    return Liveness.firstHeard(context.loop(), context.storage(), members)
+        .thenAccept(heard -> heard.ifPresent(Upgrade::refuse));
   }
 
   /** Freezes the members, and puts every table out of their reach. */
   static CompletableFuture<Void> fence(Context context, List<Member> members) {
-    return live(context, members)
+    return Liveness.live(context.storage(), members)
         .thenCompose(live -> Futures.each(live, record -> freeze(context, record)))
         .thenCompose(_ -> context.streams().upgradeHeads());
-  }
-
-  private static CompletableFuture<List<Stored<NodeRecord>>> live(
-      Context context, List<Member> members) {
-    return Futures.map(members, member -> NodeRecord.read(context.storage(), member.id()))
-        .thenApply(all -> all.stream().filter(Upgrade::live).toList());
-  }
-
-  private static CompletableFuture<Void> requireSilent(
-      Context context, Stored<NodeRecord> before, long forMs) {
-    return context
-        .loop()
-        .sleep(forMs)
-        .thenCompose(_ -> NodeRecord.read(context.storage(), before.value().member().id()))
-        .thenAccept(after -> refuseIf(live(after) && !after.equals(before), after));
   }
 
   private static CompletableFuture<Void> freeze(Context context, Stored<NodeRecord> record) {
@@ -81,15 +58,12 @@ public final class Upgrade {
     return record.value().state() == NodeRecord.State.LIVE;
   }
 
-  private static void refuseIf(boolean running, Stored<NodeRecord> record) {
-    if (running) {
-      Member member = record.value().member();
-      throw new FirthException(
-          ErrorCode.INVALID,
-          ("%s at %s runs an earlier release of Firth, which cannot share a store with this one."
-                  + " Stop every such node, then start the new ones.")
-              .formatted(member.name(), member.url()),
-          new StillRunning());
-    }
+  private static void refuse(Member member) {
+    throw new FirthException(
+        ErrorCode.INVALID,
+        ("%s at %s runs an earlier release of Firth, which cannot share a store with this one."
+                + " Stop every such node, then start the new ones.")
+            .formatted(member.name(), member.url()),
+        new StillRunning());
   }
 }

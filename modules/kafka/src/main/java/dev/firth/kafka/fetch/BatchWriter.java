@@ -43,7 +43,8 @@ final class BatchWriter {
   private int lastRecordBytes;
   private long next;
 
-  private BatchWriter(BucketPage page, RecordColumns columns, int maxBytes, BatchMemory memory) {
+  private BatchWriter(
+      BucketPage page, int leaderEpoch, RecordColumns columns, int maxBytes, BatchMemory memory) {
     this.page = page;
     this.columns = columns;
     baseOffset = page.rows().getFirst().offset();
@@ -64,7 +65,7 @@ final class BatchWriter {
             RecordBatch.NO_SEQUENCE,
             /* isTransactional= */ false,
             /* isControlBatch= */ false,
-            RecordBatch.NO_PARTITION_LEADER_EPOCH,
+            leaderEpoch,
             Integer.MAX_VALUE);
   }
 
@@ -73,27 +74,33 @@ final class BatchWriter {
    * even that is too little.
    */
   static @Nullable Batch write(
-      BucketPage page, RecordColumns columns, int maxBytes, int maxAloneBytes, BatchMemory memory)
+      BucketPage page,
+      int leaderEpoch,
+      RecordColumns columns,
+      int maxBytes,
+      int maxAloneBytes,
+      BatchMemory memory)
       throws IOException {
     if (maxAloneBytes < HEADER_BYTES) {
       return null;
     }
     return page.rows().isEmpty()
-        ? gapUpTo(page.next())
-        : new BatchWriter(page, columns, maxBytes, memory).fill(maxBytes, maxAloneBytes);
+        ? gapUpTo(page.next(), leaderEpoch)
+        : new BatchWriter(page, leaderEpoch, columns, maxBytes, memory)
+            .fill(maxBytes, maxAloneBytes);
   }
 
   /**
    * A control record at the gap's last offset moves a client past it, and no application sees it.
    * librdkafka would take batches without records for a record that is too large to fetch.
    */
-  private static Batch gapUpTo(long next) {
+  private static Batch gapUpTo(long next, int leaderEpoch) {
     var marker = new EndTransactionMarker(ControlRecordType.COMMIT, /* coordinatorEpoch= */ 0);
     return new Batch(
         MemoryRecords.withEndTransactionMarker(
             next - 1,
             RecordBatch.NO_TIMESTAMP,
-            RecordBatch.NO_PARTITION_LEADER_EPOCH,
+            leaderEpoch,
             /* producerId= */ 0,
             /* producerEpoch= */ (short) 0,
             marker),

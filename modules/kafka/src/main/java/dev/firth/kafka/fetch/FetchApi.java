@@ -54,9 +54,11 @@ public final class FetchApi {
   private final Node node;
   private final Redirects redirects;
   private final BodyBudget budget;
+  private final int leaderEpoch;
 
   /** {@code budget} is for the rows that are read ahead. */
-  public FetchApi(NodeServices services, Redirects redirects, BodyBudget budget) {
+  public FetchApi(NodeServices services, Redirects redirects, BodyBudget budget, int leaderEpoch) {
+    this.leaderEpoch = leaderEpoch;
     this.loop = services.loop();
     this.node = services.node();
     this.redirects = redirects;
@@ -95,8 +97,9 @@ public final class FetchApi {
     for (FetchTopic topic : request.topics()) {
       var ofTopic = new FetchableTopicResponse().setTopic(topic.topic());
       answer.responses().add(ofTopic);
-      Errors refusal = inService ? refusal(topic.topic(), call.caller()) : ReadErrors.RETRY;
+      Errors ofAll = inService ? refusal(topic.topic(), call.caller()) : ReadErrors.RETRY;
       for (FetchPartition partition : topic.partitions()) {
+        Errors refusal = ofAll == Errors.NONE ? refusal(partition.currentLeaderEpoch()) : ofAll;
         PartitionData data =
             new PartitionData()
                 .setPartitionIndex(partition.partition())
@@ -119,6 +122,16 @@ public final class FetchApi {
         .thenCompose(
             _ -> fill(wanted.values(), Math.min(request.maxBytes(), MAX_ANSWER_BYTES), call))
         .thenApply(_ -> answer);
+  }
+
+  /**
+   * A client that is fenced looks the epoch up, and asks the {@link EpochEndsApi} where to go on.
+   */
+  private Errors refusal(int itsEpoch) {
+    if (itsEpoch < 0 || itsEpoch == leaderEpoch) {
+      return Errors.NONE;
+    }
+    return itsEpoch < leaderEpoch ? Errors.FENCED_LEADER_EPOCH : Errors.UNKNOWN_LEADER_EPOCH;
   }
 
   private static Errors refusal(String topic, Caller caller) {
@@ -181,7 +194,12 @@ public final class FetchApi {
       BatchMemory memory = new BatchMemory(budget, claim, found.page());
       try {
         if (!(BatchWriter.write(
-                found.page(), columns, share, sent.isEmpty() ? Integer.MAX_VALUE : room, memory)
+                found.page(),
+                leaderEpoch,
+                columns,
+                share,
+                sent.isEmpty() ? Integer.MAX_VALUE : room,
+                memory)
             instanceof BatchWriter.Batch batch)) {
           break;
         }

@@ -3,6 +3,7 @@ package dev.firth.kafka.fetch;
 import dev.firth.cluster.follow.BucketReader;
 import dev.firth.kafka.metadata.TopicErrors;
 import dev.firth.kafka.net.Api;
+import dev.firth.kafka.net.Call;
 import dev.firth.kafka.net.RequestLimits;
 import dev.firth.node.Node;
 import dev.firth.runtime.Futures;
@@ -26,7 +27,9 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 /** Answers ListOffsets: a partition's earliest offset, its latest, or the one at a time. */
 public final class ListOffsetsApi {
   /** Within the request timeout of 5 s that clients are advised to set. */
-  private static final long ANSWER_MS = 4_000;
+  static final long ANSWER_MS = 4_000;
+
+  private static final int FIRST_VERSION_WITH_EPOCH = 4;
 
   record Position(long offset, long timestampMs) {
     static final Position NONE = at(-1);
@@ -40,8 +43,10 @@ public final class ListOffsetsApi {
   private final Node node;
   private final BucketReader reader;
   private final TimeSearch search;
+  private final int leaderEpoch;
 
-  public ListOffsetsApi(NodeServices services) {
+  public ListOffsetsApi(NodeServices services, int leaderEpoch) {
+    this.leaderEpoch = leaderEpoch;
     loop = services.loop();
     node = services.node();
     reader = node.reader();
@@ -57,32 +62,41 @@ public final class ListOffsetsApi {
         (request, call) -> {
           RequestLimits.check(request.topics(), ListOffsetsTopic::partitions);
           return Futures.enter(
-                  loop::admit,
-                  () -> Futures.map(request.topics(), topic -> list(topic, call.caller())))
+                  loop::admit, () -> Futures.map(request.topics(), topic -> list(topic, call)))
               .thenApply(new ListOffsetsResponseData()::setTopics);
         });
   }
 
-  private CompletableFuture<ListOffsetsTopicResponse> list(ListOffsetsTopic topic, Caller caller) {
-    CompletableFuture<StreamTable> table =
-        node.inService()
-            .thenCompose(
-                _ -> {
-                  TableName name = TableName.parse(topic.name());
-                  caller.require(Scope.READ, name);
-                  return reader.table(name);
-                });
-    return Futures.map(topic.partitions(), partition -> answer(table, partition))
+  /** The topic's table, if the caller may read it. */
+  static CompletableFuture<StreamTable> lookUp(Node node, String topic, Caller caller) {
+    return node.inService()
+        .thenCompose(
+            _ -> {
+              TableName name = TableName.parse(topic);
+              caller.require(Scope.READ, name);
+              return node.reader().table(name);
+            });
+  }
+
+  private CompletableFuture<ListOffsetsTopicResponse> list(ListOffsetsTopic topic, Call call) {
+    int epoch = call.version() >= FIRST_VERSION_WITH_EPOCH ? leaderEpoch : -1;
+    CompletableFuture<StreamTable> table = lookUp(node, topic.name(), call.caller());
+    return Futures.map(topic.partitions(), partition -> answer(table, partition, epoch))
         .thenApply(new ListOffsetsTopicResponse().setName(topic.name())::setPartitions);
   }
 
   private CompletableFuture<ListOffsetsPartitionResponse> answer(
-      CompletableFuture<StreamTable> table, ListOffsetsPartition asked) {
+      CompletableFuture<StreamTable> table, ListOffsetsPartition asked, int epoch) {
     var answer = new ListOffsetsPartitionResponse().setPartitionIndex(asked.partitionIndex());
     var position =
         table.thenCompose(found -> find(found, asked.partitionIndex(), asked.timestamp()));
     return Futures.within(loop, ANSWER_MS, "Finding an offset", position)
-        .thenApply(found -> answer.setOffset(found.offset()).setTimestamp(found.timestampMs()))
+        .thenApply(
+            found ->
+                answer
+                    .setOffset(found.offset())
+                    .setTimestamp(found.timestampMs())
+                    .setLeaderEpoch(epoch))
         .exceptionally(
             error -> answer.setErrorCode(TopicErrors.of(error, ReadErrors.RETRY).code()));
   }

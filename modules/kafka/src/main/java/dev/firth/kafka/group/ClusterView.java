@@ -1,6 +1,7 @@
 package dev.firth.kafka.group;
 
 import dev.firth.cluster.Member;
+import dev.firth.cluster.follow.Restores;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,8 @@ interface ClusterView {
 
   /** The time of day that all nodes share. */
   long wallMs();
+
+  Restores restores();
 
   /** The nodes that seem well and have a Kafka port. */
   List<Member> candidates();

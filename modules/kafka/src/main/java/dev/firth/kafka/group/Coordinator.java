@@ -68,12 +68,12 @@ final class Coordinator {
     group =
         new Group(
             id,
-            loaded.record().state(),
+            loaded.record().stateIn(cluster.restores().epoch()),
             () -> clockMs,
             loop::nonce,
             this::takeRoom,
             new CommitOrder(loaded.record(), loop.nowMs(), cluster::wallMs));
-    stored = new StoredGroup(loop, storage, loaded, incarnation, cluster::wallMs, group::save);
+    stored = new StoredGroup(loop, storage, loaded, cluster, group::save);
     whenOver(
         () ->
             List.copyOf(unanswered.values())

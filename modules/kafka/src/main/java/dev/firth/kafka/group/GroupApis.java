@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.firth.cluster.follow.Restores;
 import dev.firth.kafka.metadata.Broker;
 import dev.firth.kafka.metadata.Brokers;
 import dev.firth.kafka.net.Api;
@@ -41,12 +42,12 @@ public final class GroupApis {
   private final String process;
   private long requests;
 
-  public GroupApis(NodeServices services, Brokers brokers) {
+  public GroupApis(NodeServices services, Brokers brokers, Restores restores) {
     this.loop = services.loop();
     this.brokers = brokers;
     // Consumers can ask at will, so a store that throttles serves writes and commits first.
     Storage storage = services.node().storage().at(Priority.READER);
-    ClusterView cluster = new NodeView(services.node());
+    ClusterView cluster = new NodeView(services.node(), restores);
     groups = new Groups(loop, storage, cluster);
     list = new GroupList(loop, storage, brokers);
     forwarding = new Forwarding(loop, services.peers(), cluster, groups);

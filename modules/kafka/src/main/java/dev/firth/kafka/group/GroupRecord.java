@@ -14,9 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param counter rises with every swap
  * @param coordinator the incarnation that wrote it
  * @param writtenMs the cluster's time of day then
+ * @param epoch that of the cluster's restores then
  */
 record GroupRecord(
-    int format, long counter, String nonce, String coordinator, long writtenMs, State state) {
+    int format,
+    long counter,
+    String nonce,
+    String coordinator,
+    long writtenMs,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int epoch,
+    State state) {
   static final int FORMAT = 1;
   static final String PREFIX = "groups/";
 
@@ -25,7 +32,7 @@ record GroupRecord(
 
   /** What a group that was never used stands for. */
   static final GroupRecord ABSENT =
-      new GroupRecord(FORMAT, 0, "", "", 0, new State(null, null, Map.of(), null, null));
+      new GroupRecord(FORMAT, 0, "", "", 0, 0, new State(null, null, Map.of(), null, null));
 
   /**
    * The members, under at most one of Kafka's two protocols, and the offsets.
@@ -46,6 +53,16 @@ record GroupRecord(
     if (format != FORMAT) {
       throw new IllegalArgumentException("This Firth cannot read a group of format " + format);
     }
+  }
+
+  /**
+   * Members from before a restore may have read past the backup. Not all clients notice that, so
+   * they must join again, and go on from the committed offsets.
+   */
+  State stateIn(int currentEpoch) {
+    return epoch == currentEpoch
+        ? state
+        : new State(null, null, state.tables(), state.rewoundMs(), state.owner());
   }
 
   static String key(String group) {

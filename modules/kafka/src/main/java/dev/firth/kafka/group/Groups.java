@@ -42,7 +42,7 @@ final class Groups {
     Topics topics = new Topics(cluster);
     coordinators = new Coordinators(loop, storage, cluster);
     members = new MemberRequests(topics);
-    offsets = new OffsetRequests(topics);
+    offsets = new OffsetRequests(topics, cluster.restores());
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.cluster.Member;
+import dev.firth.cluster.follow.Restores;
 import dev.firth.kafka.metadata.TopicErrors;
 import dev.firth.node.Node;
 import dev.firth.runtime.Futures;
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 
 /** The cluster as a running node sees it. */
-record NodeView(Node node) implements ClusterView {
+record NodeView(Node node, Restores restores) implements ClusterView {
   @Override
   public String self() {
     return node.membership().self().id();

@@ -1,5 +1,6 @@
 package dev.firth.kafka.group;
 
+import dev.firth.cluster.follow.Restores;
 import dev.firth.kafka.group.Offsets.Committed;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -39,8 +40,10 @@ final class OffsetRequests {
   private static final Committed NO_OFFSET = new Committed(OffsetFetchResponse.INVALID_OFFSET, "");
 
   private final Topics topics;
+  private final Restores restores;
 
-  OffsetRequests(Topics topics) {
+  OffsetRequests(Topics topics, Restores restores) {
+    this.restores = restores;
     this.topics = topics;
   }
 
@@ -51,7 +54,24 @@ final class OffsetRequests {
             coordinator.apply(
                 topics.lookUp(
                     sender, request.topics().stream().map(OffsetCommitRequestTopic::name)),
-                found -> commit(coordinator, sender, request, found)));
+                found -> {
+                  cutBack(request, found);
+                  return commit(coordinator, sender, request, found);
+                }));
+  }
+
+  /** Lowers the offsets that were reached in a past which a restore has undone. */
+  private void cutBack(OffsetCommitRequestData request, Map<String, Topic> found) {
+    for (OffsetCommitRequestTopic asked : request.topics()) {
+      for (OffsetCommitRequestPartition partition : asked.partitions()) {
+        int index = partition.partitionIndex();
+        int epoch = partition.committedLeaderEpoch();
+        if (epoch >= 0 && found.get(asked.name()) instanceof Topic topic && topic.has(index)) {
+          long end = restores.endOf(epoch, topic.uuid(), index, topic.starts().get(index));
+          partition.setCommittedOffset(Math.min(end, partition.committedOffset()));
+        }
+      }
+    }
   }
 
   private static OffsetCommitResponseData commit(
@@ -137,7 +157,7 @@ final class OffsetRequests {
         .topics();
   }
 
-  private static OffsetFetchResponseTopics fetch(
+  private OffsetFetchResponseTopics fetch(
       Group group, Sender sender, OffsetFetchRequestTopics asked, @Nullable Topic topic) {
     var results = new OffsetFetchResponseTopics().setName(asked.name());
     Errors error = sender.mayRead(asked.name()) ? Errors.NONE : Errors.TOPIC_AUTHORIZATION_FAILED;
@@ -150,6 +170,7 @@ final class OffsetRequests {
               new OffsetFetchResponsePartitions()
                   .setPartitionIndex(index)
                   .setCommittedOffset(committed.offset())
+                  .setCommittedLeaderEpoch(committed.offset() < 0 ? -1 : restores.epoch())
                   .setMetadata(committed.metadata())
                   .setErrorCode(error.code()));
     }

@@ -14,7 +14,6 @@ import dev.firth.store.Stored;
 import dev.firth.store.Swap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +38,7 @@ final class StoredGroup {
   private final Storage storage;
   private final String key;
   private final String coordinator;
-  private final LongSupplier wallMs;
+  private final ClusterView cluster;
   private final Supplier<GroupRecord.State> state;
   private final CompletableFuture<Void> lost = new CompletableFuture<>();
 
@@ -61,14 +60,13 @@ final class StoredGroup {
       Loop loop,
       Storage storage,
       Loaded loaded,
-      String coordinator,
-      LongSupplier wallMs,
+      ClusterView cluster,
       Supplier<GroupRecord.State> state) {
     this.loop = loop;
     this.storage = storage;
     this.key = loaded.mark().key();
-    this.coordinator = coordinator;
-    this.wallMs = wallMs;
+    this.coordinator = cluster.self();
+    this.cluster = cluster;
     this.state = state;
     this.record = loaded.record();
     this.blob = loaded.blob();
@@ -202,7 +200,8 @@ final class StoredGroup {
             record.counter() + 1,
             loop.nonce(),
             coordinator,
-            wallMs.getAsLong(),
+            cluster.wallMs(),
+            cluster.restores().epoch(),
             now);
     return loop.serve(() -> Json.write(changed))
         .thenCompose(bytes -> storage.swap(key, blob == null ? null : blob.etag(), bytes))

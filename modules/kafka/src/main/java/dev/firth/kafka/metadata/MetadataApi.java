@@ -53,8 +53,10 @@ public final class MetadataApi {
   private final String clusterId;
   private final TopicIds ids;
   private final OwnerLookups lookups;
+  private final int leaderEpoch;
 
-  public MetadataApi(NodeServices services, Brokers brokers) {
+  public MetadataApi(NodeServices services, Brokers brokers, int leaderEpoch) {
+    this.leaderEpoch = leaderEpoch;
     this.services = services;
     this.brokers = brokers;
     UUID ofStore = UUID.nameUUIDFromBytes(services.node().storage().uri("").getBytes(UTF_8));
@@ -248,6 +250,7 @@ public final class MetadataApi {
               new MetadataResponsePartition()
                   .setPartitionIndex(topic.partitions().size())
                   .setLeaderId(leader.id())
+                  .setLeaderEpoch(leaderEpoch)
                   .setReplicaNodes(List.of(leader.id()))
                   .setIsrNodes(List.of(leader.id())));
     }

@@ -2,6 +2,7 @@ package dev.firth.kafka.produce;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.firth.cluster.follow.Restores;
 import dev.firth.kafka.metadata.Brokers;
 import dev.firth.kafka.metadata.Redirects;
 import dev.firth.kafka.net.Api;
@@ -63,9 +64,11 @@ public final class ProduceApi {
 
   private final Intake intake;
   private final Redirects redirects;
+  private final boolean restored;
   private final SecureRandom producerIds = new SecureRandom();
 
-  public ProduceApi(NodeServices services, Brokers brokers) {
+  public ProduceApi(NodeServices services, Brokers brokers, Restores restores) {
+    restored = restores.epoch() > 0;
     intake = services.intake();
     redirects = new Redirects(services, brokers);
   }
@@ -136,7 +139,7 @@ public final class ProduceApi {
               (first, error) ->
                   error == null
                       ? response.setBaseOffset(first)
-                      : refuse(topic, Refusals.of(error), response)));
+                      : refuse(topic, explained(Refusals.of(error)), response)));
       return response;
     }
 
@@ -192,6 +195,18 @@ public final class ProduceApi {
           .setErrorCode(ProduceException.codeOf(refusal).code())
           .setErrorMessage(refusal.getMessage());
     }
+  }
+
+  /**
+   * Told of a gap that a restore has left, Java's producer would go on in silence, and librdkafka's
+   * would stop for good. This error fails one batch in both.
+   */
+  private FirthException explained(FirthException refusal) {
+    return restored && refusal.code() == ErrorCode.OUT_OF_SEQUENCE
+        ? new ProduceException(
+            Errors.UNKNOWN_SERVER_ERROR,
+            "These records were not stored, because earlier ones of this producer are missing. The restore of a backup may have removed them")
+        : refusal;
   }
 
   /** Older clients are sent only a code, so their users must find the reason here. */

@@ -66,6 +66,7 @@ class BatchWriterTest {
     BucketPage page = new BucketPage(TABLE, List.of(rows), next, next);
     return BatchWriter.write(
         page,
+        0,
         new RecordColumns(TABLE),
         1_000,
         Integer.MAX_VALUE,

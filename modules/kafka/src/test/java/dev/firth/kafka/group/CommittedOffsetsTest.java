@@ -10,11 +10,14 @@ import static dev.firth.kafka.group.Requests.leave;
 import static dev.firth.kafka.group.Requests.sender;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.cluster.follow.Restores;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access;
 import dev.firth.server.auth.Caller;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -138,6 +141,31 @@ class CommittedOffsetsTest extends GroupStories {
       withExceptions = AssertionError.class)
   void aLateCommitUndoesNothingThoughTheClockHasJumpedAhead() {
     aLateCommitUndoesNothingAtTheNextCoordinator(600_000);
+  }
+
+  /** Clients such as librdkafka before 2.1 know no leader epochs. */
+  @Test
+  void aRestoreEndsEveryMembershipAndKeepsTheOffsets() {
+    accept(commit(0, 2));
+    JoinGroupResponseData joined = joinAlone();
+    loop.await(node.storage.put("roster", Json.write(Map.of("format", 5, "members", List.of()))));
+    loop.await(Restores.add(loop, node.storage));
+    cluster.restores = loop.await(Restores.load(node.storage));
+    failOver();
+
+    assertThat(cluster.offsets(node, 0)).containsExactly(2L);
+    expect(
+        Errors.UNKNOWN_MEMBER_ID,
+        commit(0, 5)
+            .setMemberId(joined.memberId())
+            .setGenerationIdOrMemberEpoch(joined.generationId()));
+    JoinGroupResponseData again = joinAlone();
+    failOver();
+    assertThat(cluster.offsets(node, 0)).containsExactly(2L);
+    accept(
+        commit(0, 3)
+            .setMemberId(again.memberId())
+            .setGenerationIdOrMemberEpoch(again.generationId()));
   }
 
   @Test

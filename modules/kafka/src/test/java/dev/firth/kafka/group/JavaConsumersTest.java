@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -159,7 +160,7 @@ class JavaConsumersTest {
       admin.deleteConsumerGroupOffsets(group, Set.of(new TopicPartition(TABLE, 1))).all().get();
       assertThat(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get())
           .hasSize(3)
-          .containsEntry(zero, new OffsetAndMetadata(3, "ü"));
+          .containsEntry(zero, new OffsetAndMetadata(3, Optional.of(0), "ü"));
       admin.deleteConsumerGroups(List.of(group)).all().get();
       assertThat(admin.listGroups().all().get()).isEmpty();
     }

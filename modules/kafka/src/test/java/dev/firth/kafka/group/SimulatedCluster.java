@@ -2,6 +2,7 @@ package dev.firth.kafka.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.cluster.follow.Restores;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.runtime.api.Access;
 import dev.firth.store.MemoryStore;
@@ -31,6 +32,8 @@ final class SimulatedCluster {
 
   /** Whether each node thinks that it is the only one that is well. All then coordinate. */
   boolean split;
+
+  Restores restores = Restores.NONE;
 
   SimulatedCluster(long seed) {
     loop = new ManualLoop(seed);

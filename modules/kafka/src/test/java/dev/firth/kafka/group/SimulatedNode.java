@@ -3,6 +3,7 @@ package dev.firth.kafka.group;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Member;
+import dev.firth.cluster.follow.Restores;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Storage;
@@ -89,6 +90,11 @@ final class SimulatedNode implements Loop, ClusterView {
   @Override
   public String self() {
     return port + "-" + life;
+  }
+
+  @Override
+  public Restores restores() {
+    return cluster.restores;
   }
 
   /** A frozen node stays listed, as it does for all but its heirs. */

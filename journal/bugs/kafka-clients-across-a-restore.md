@@ -1,0 +1,29 @@
+# Kafka's clients skipped rows or stopped after a restore
+
+**Found by** the test of the clients. A member that ran through a restore skipped 10 of 20 new rows, and committed past them. librdkafka's producer stopped for good.
+The test of the first fixes also showed a follower skipping 5 of 10 rows, when its position had last moved within one heartbeat after the snapshot of a running cluster.
+
+**Cause:** a restored table gives out offsets again, and to a node a restored store looks like one that it was merely stopped on.
+
+**Fix:** the manual's restore has a new step, `firth mark-restored`. It begins an *epoch*, and stores where each bucket ends in the backup. A position from an earlier epoch holds only up to there.
+
+- Kafka has that rule already, for a leader that lacks its predecessor's last records. So the epoch is every partition's leader epoch, batches carry it, and clients ask OffsetForLeaderEpoch where to go on. A commit with an old epoch is cut back likewise.
+- A group's members count only in the epoch in which they joined. That covers clients which know no epochs.
+- A follower's stamp names a heartbeat. The last one in the backup no longer counts if its node was running.
+- In a restored cluster, a gap in a producer's numbers fails one batch with an error that is not fatal. Java's producer used to hide the gap.
+
+The epoch counts seconds. A plain count would repeat if one backup were restored twice.
+
+| Option, not built | Why not |
+|---|---|
+| Let every bucket's offsets jump at a restore | It would cover bare offsets too. But the jump must clear a past that the backup knows nothing of, also an earlier restore's jump, so it would be about 10^14. A reader that plans by ranges of offsets, such as Spark with `maxOffsetsPerTrigger`, would never cross it. Logs, heads and producers' digests also assume that there are no gaps. |
+| Keep each bucket's owners and their first offsets in its record, as Kafka does | It needs no step. But a node that reads files would have to read that record too, and the list must be cut somewhere. |
+| Detect a restore by the objects' times | A snapshot of disks keeps them. |
+| Let a producer go on across the gap | It would never learn that acknowledged records are gone. |
+
+**Cost:** the step can be forgotten, and then only followers' stamps are checked. It waits 5.5 s if the backup is of a running cluster, to see that no node runs now. Consumers make one more request when they start and when a leader changes, which is answered from memory.
+The ends are those of the heads, so after a snapshot of a running cluster a consumer gets its last two seconds of rows again.
+
+**Still open:** a Fetch of a bare offset is the same bytes whichever past the offset is from, so only the jump could help it. `RestoreTest.aBareOffsetFromAnUndonePastSkipsNoRow` is expected to fail.
+
+**Tests:** `RestoreTest` with Java's clients and `test_kafka_restore.py` with librdkafka's, both under both group protocols. `CommittedOffsetsTest.aRestoreEndsEveryMembershipAndKeepsTheOffsets`, and `StampsTest`.

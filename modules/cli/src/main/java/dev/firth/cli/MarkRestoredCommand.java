@@ -1,0 +1,36 @@
+package dev.firth.cli;
+
+import dev.firth.cluster.follow.Restores;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.server.net.Threads;
+import dev.firth.store.Storage;
+import dev.firth.store.s3.S3Store;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code firth mark-restored}. */
+@Command(
+    name = "mark-restored",
+    description = "Records that a backup was restored, so that consumers and followers notice.",
+    footer = {
+      "",
+      "Run it after the copy, and before any node starts. Example:",
+      "  firth mark-restored --store s3://lake/firth"
+    })
+final class MarkRestoredCommand implements Callable<Integer> {
+  @Mixin PrefixOptions prefix = new PrefixOptions();
+
+  @Override
+  public Integer call() {
+    prefix.store.followEnvironment(System.getenv());
+    try (Threads threads = new Threads();
+        S3Store store = new S3Store(prefix.settings(), threads.store())) {
+      Loop loop = threads.protocol();
+      Futures.enter(loop, () -> Restores.add(loop, new Storage(loop, store))).join();
+    }
+    System.out.println("Marked " + prefix.location + " as restored. Start the nodes now.");
+    return 0;
+  }
+}

@@ -1,0 +1,154 @@
+package dev.firth.cluster.follow;
+
+import dev.firth.cluster.Member;
+import dev.firth.cluster.membership.Liveness;
+import dev.firth.cluster.membership.StoredRoster;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.runtime.Loop;
+import dev.firth.store.Listed;
+import dev.firth.store.Storage;
+import dev.firth.store.Stored;
+import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.Waves;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * The restores of backups in a cluster's past. A restore gives offsets out again, so each begins an
+ * epoch, and a position from an earlier epoch holds only as far as the backup went. Restores are
+ * recorded while no node runs. Immutable, and safe for any thread.
+ */
+public final class Restores {
+  public static final Restores NONE = new Restores(List.of());
+
+  private static final String PREFIX = "restores/";
+  private static final int FORMAT = 1;
+
+  /** Epochs count seconds from here, so as to exceed those that the backup has never heard of. */
+  private static final long EPOCHS_FROM_MS = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
+
+  /**
+   * What a backup had.
+   *
+   * @param running the incarnations that may have gone on answering after it was taken
+   * @param offsets by table, each bucket's first offset that its head lacked
+   */
+  record Restore(int format, int epoch, Set<String> running, Map<UUID, List<Long>> offsets) {
+    Restore {
+      if (format != FORMAT) {
+        throw new IllegalArgumentException("This Firth cannot read a restore of format " + format);
+      }
+    }
+  }
+
+  /** Oldest first. */
+  private final List<Restore> all;
+
+  private Restores(List<Restore> all) {
+    this.all = all.stream().sorted(Comparator.comparingInt(Restore::epoch)).toList();
+  }
+
+  public static CompletableFuture<Restores> load(Storage storage) {
+    return readAll(storage, PREFIX, Restore.class, List::of).thenApply(Restores::new);
+  }
+
+  /** Records that the store is a restored backup. Fails, and writes nothing, if a node runs. */
+  public static CompletableFuture<Void> add(Loop loop, Storage storage) {
+    return Futures.both(
+        StoredRoster.members(storage)
+            .thenCompose(members -> requireStopped(loop, storage, members)),
+        load(storage),
+        (running, earlier) ->
+            offsets(storage)
+                .thenCompose(
+                    offsets -> {
+                      int seconds = Math.toIntExact((loop.wallMs() - EPOCHS_FROM_MS) / 1_000);
+                      int epoch = Math.max(earlier.epoch() + 1, seconds);
+                      return storage.put(
+                          PREFIX + epoch, Json.write(new Restore(FORMAT, epoch, running, offsets)));
+                    }));
+  }
+
+  /** The current one, which is 0 in a cluster that was never restored. */
+  public int epoch() {
+    return all.isEmpty() ? 0 : all.getLast().epoch();
+  }
+
+  /**
+   * The offset below which a bucket has the rows that it had in an epoch. For the current epoch,
+   * that is the highest number.
+   *
+   * @param start the bucket's first offset
+   */
+  public long endOf(int epoch, UUID table, int bucket, long start) {
+    return all.stream()
+        .filter(restore -> restore.epoch() > epoch)
+        .map(restore -> restore.offsets().getOrDefault(table, List.of()))
+        .mapToLong(ends -> bucket < ends.size() ? ends.get(bucket) : start)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Whether a backup that was restored had been taken while this incarnation ran. */
+  boolean cutShort(String incarnation) {
+    return all.stream().anyMatch(restore -> restore.running().contains(incarnation));
+  }
+
+  private static CompletableFuture<Set<String>> requireStopped(
+      Loop loop, Storage storage, List<Member> members) {
+    return Liveness.firstHeard(loop, storage, members)
+        .thenCompose(
+            heard -> {
+              if (heard.isPresent()) {
+                throw new FirthException(
+                    ErrorCode.CONFLICT,
+                    "%s at %s is running. Mark a restore before any node is started"
+                        .formatted(heard.get().name(), heard.get().url()));
+              }
+              return Liveness.live(storage, members);
+            })
+        .thenApply(
+            live ->
+                live.stream().map(each -> each.value().member().id()).collect(Collectors.toSet()));
+  }
+
+  private static CompletableFuture<Map<UUID, List<Long>>> offsets(Storage storage) {
+    return readAll(
+            storage,
+            Keys.HEADS,
+            Head.class,
+            head ->
+                head.visible().stream()
+                    .map(table -> Map.entry(table.uuid(), table.progress().offsets()))
+                    .toList())
+        .thenApply(
+            all -> all.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+  }
+
+  private static <R, T> CompletableFuture<List<T>> readAll(
+      Storage storage, String prefix, Class<R> type, Function<R, List<T>> keep) {
+    return storage
+        .list(prefix)
+        .thenCompose(
+            listed ->
+                Waves.flatMap(
+                    listed.stream().map(Listed::key).toList(),
+                    Waves.RECORDS,
+                    key ->
+                        storage
+                            .get(key)
+                            .thenApply(
+                                found -> keep.apply(Stored.require(key, found, type).value()))));
+  }
+}

@@ -1,0 +1,96 @@
+package dev.firth.kafka.fetch;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.firth.cluster.follow.Restores;
+import dev.firth.kafka.net.Api;
+import dev.firth.kafka.net.RequestLimits;
+import dev.firth.node.Node;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.server.NodeServices;
+import dev.firth.server.auth.Caller;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/**
+ * Answers OffsetForLeaderEpoch, by which a consumer learns that a log was cut back below its
+ * position. Only a restore does that, so every partition's leader epoch is that of the {@link
+ * Restores}, whoever leads it.
+ */
+public final class EpochEndsApi {
+  private final Loop loop;
+  private final Node node;
+  private final Restores restores;
+
+  public EpochEndsApi(NodeServices services, Restores restores) {
+    this.loop = services.loop();
+    this.node = services.node();
+    this.restores = restores;
+  }
+
+  public Api<?> api() {
+    return new Api<>(
+        ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+        2,
+        4,
+        OffsetForLeaderEpochRequestData.class,
+        (request, call) -> {
+          RequestLimits.check(request.topics(), OffsetForLeaderTopic::partitions);
+          request.topics().forEach(topic -> RequestLimits.checkName(topic.topic()));
+          return Futures.enter(
+                  loop::admit,
+                  () -> Futures.map(request.topics(), topic -> answer(topic, call.caller())))
+              .thenApply(
+                  topics -> {
+                    var answer = new OffsetForLeaderEpochResponseData();
+                    topics.forEach(answer.topics()::add);
+                    return answer;
+                  });
+        });
+  }
+
+  /** Clients also ask after each change of leader. That needs no look at the table. */
+  private CompletableFuture<OffsetForLeaderTopicResult> answer(
+      OffsetForLeaderTopic topic, Caller caller) {
+    boolean current =
+        topic.partitions().stream().allMatch(asked -> asked.leaderEpoch() >= restores.epoch());
+    CompletableFuture<ToLongFunction<OffsetForLeaderPartition>> ends =
+        current
+            ? completedFuture(_ -> Long.MAX_VALUE)
+            : ListOffsetsApi.lookUp(node, topic.topic(), caller)
+                .thenApply(table -> asked -> endOf(table, asked));
+    var inTime = Futures.within(loop, ListOffsetsApi.ANSWER_MS, "Finding a table", ends);
+    return Futures.map(
+            topic.partitions(),
+            asked -> {
+              var answer = new EpochEndOffset().setPartition(asked.partition());
+              return inTime
+                  .thenApply(
+                      end ->
+                          answer
+                              .setEndOffset(end.applyAsLong(asked))
+                              .setLeaderEpoch(asked.leaderEpoch()))
+                  .exceptionally(error -> answer.setErrorCode(ReadErrors.of(error).code()));
+            })
+        .thenApply(new OffsetForLeaderTopicResult().setTopic(topic.topic())::setPartitions);
+  }
+
+  private long endOf(StreamTable table, OffsetForLeaderPartition asked) {
+    int bucket = asked.partition();
+    if (bucket < 0 || bucket >= table.layout().buckets()) {
+      throw new FirthException(ErrorCode.NOT_FOUND, table.ref() + " has no bucket " + bucket);
+    }
+    return restores.endOf(asked.leaderEpoch(), table.ref().uuid(), bucket, table.start(bucket));
+  }
+}

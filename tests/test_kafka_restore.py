@@ -1,0 +1,59 @@
+"""librdkafka's clients run through the restore of a backup, whose offsets are then refilled."""
+
+import contextlib
+import json
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import confluent_kafka as kafka
+
+from dev_cluster import dev_cluster, eventually
+from test_backup import keys, put_back
+from test_damage import get
+from test_kafka_consumers import consuming
+from test_kafka_groups import KINDS, connection, member, poll_until, read_up_to
+
+TABLE = "test.kept"
+
+
+def failures(producer: Any, numbers: Iterable[int]) -> list[str]:
+    errors: list[Any] = []
+    for n in numbers:
+        producer.produce(TABLE, json.dumps({"n": n}), on_delivery=lambda e, _: errors.append(e))
+    assert producer.flush(120) == 0
+    return [error.name() for error in errors if error]
+
+
+def test_no_client_goes_on_from_an_undone_past(tmp_path: Path) -> None:
+    with dev_cluster(tmp_path, nodes=1) as cluster, contextlib.ExitStack() as clients:
+        mark = "mark-restored", "--store", f"s3://{cluster.store['bucket']}"
+        assert "is running" in cluster.firth(*mark, check=False).stderr
+        cluster.firth("table", "create", TABLE, "n long", "--kafka", "json", "--buckets", "1")
+        producer = kafka.Producer(connection(cluster) | {"enable.idempotence": True})
+        assert not failures(producer, range(2))
+        members = [clients.enter_context(member(cluster, TABLE, k, group_id=k)) for k in KINDS]
+        for each in members:
+            read_up_to(2, each)
+            each.commit()
+        node = cluster.nodes[0]
+        port = int(node.http.rpartition(":")[2])
+        cluster.read(TABLE, 2)
+        node.stop()
+        backup = {key: get(cluster, key) for key in keys(cluster)}
+        with cluster.serving(node.name, port, node.kafka):
+            assert not failures(producer, range(2, 5))
+            strict = clients.enter_context(consuming(cluster, TABLE, 1))
+            assert [record.offset() for record in strict.consume(5, 120)] == list(range(5))
+            poll_until(lambda: all(4 in x.numbers for x in members), "the lost rows", *members)
+
+        put_back(cluster, backup)
+        cluster.firth(*mark)
+
+        with cluster.serving(node.name, port, node.kafka), clients:
+            assert failures(producer, [9]) == ["UNKNOWN"]
+            assert not failures(producer, range(10, 20))
+            assert "truncation" in eventually(lambda: strict.poll(1), "an error", 120).error().str()
+            poll_until(lambda: all(19 in x.numbers for x in members), "the new rows", *members)
+            for each in members:
+                assert set(range(10, 20)) <= set(each.numbers)
