@@ -4,6 +4,7 @@ import contextlib
 import errno
 import itertools
 import os
+import random
 from pathlib import Path
 
 import pytest
@@ -223,14 +224,83 @@ def last_is_held(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
     return tmp_path
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only memory has what was sent")
 def test_a_later_run_reads_only_the_held_records_of_a_file(last_is_held: Path) -> None:
     assert drain(Spool(last_is_held, ONE_SEGMENT)) == RECORDS[-1:]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a held file's end is cut")
 def test_the_room_before_a_held_record_is_freed(last_is_held: Path) -> None:
     assert sum(file.stat().st_size for file in last_is_held.glob("0*")) < 2 * len(RECORDS[-1])
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_no_power_cut_destroys_a_held_record_that_is_being_moved(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, seed: int
+) -> None:
+    """Before each sync, either half of what has changed in the file may have reached the disk."""
+    monkeypatch.setattr(Refusals, "add", no_space)
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+    draw = random.Random(seed)
+    records = [bytes([n]) * draw.randint(1, 60) for n in range(40)]
+    held = [record for record in records if draw.random() < 0.4]
+    spool = Spool(tmp_path, ONE_SEGMENT)
+    for record in records:
+        spool.append(record)
+    refuse(spool, held)
+    (file,), index = tmp_path.glob("0*"), tmp_path / "index"
+    states = [(file.read_bytes(), index.read_bytes())]
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", lambda _: states.append((file.read_bytes(), index.read_bytes())))
+        spool.close()
+    assert file.stat().st_size < len(states[0][0]) * 2 / 3
+    assert drain(Spool(tmp_path, ONE_SEGMENT)) == held
+
+    for (old, _), (new, listed) in itertools.pairwise(states):
+        changed = [n for n, byte in enumerate(new) if byte != old[n]] or [0]
+        middle = changed[len(changed) // 2]
+        for image in new, new[:middle] + old[middle:], old[:middle] + new[middle:]:
+            file.write_bytes(image)
+            index.write_bytes(listed)
+            found = drain(Spool(tmp_path, ONE_SEGMENT))
+            assert set(held) <= set(found)
+            assert image is not new or list(dict.fromkeys(found)) == held
+
+
+def test_a_record_that_has_moved_does_not_replace_one_that_was_set_aside_from_its_place(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with monkeypatch.context() as patch, contextlib.closing(filled(tmp_path)) as spool:
+        first = spool.read()
+        assert first
+        spool.set_aside(first, "invalid", "It does not fit")
+        spool.remove(first)
+        patch.setattr(Refusals, "add", no_space)
+        refuse(spool, RECORDS[1:2])
+
+    with contextlib.closing(Spool(tmp_path, MAX_BYTES)) as spool:
+        refuse(spool, RECORDS)
+        assert sorted(file.read_bytes() for file in spool.refusals.writes()) == RECORDS[:2]
+
+
+@pytest.mark.parametrize(
+    ("bytes_put_back", "refused", "is_reported"),
+    [(232, [], False), (116, [], True), (0, [], True), (232, RECORDS[2:3], True)],
+)
+def test_an_earlier_runs_failures_are_dropped_only_if_a_copy_has_mended_them_all(
+    tmp_path: Path, bytes_put_back: int, refused: list[bytes], is_reported: bool
+) -> None:
+    filled(tmp_path).close()
+    file = min(tmp_path.glob("0*"))
+    whole = file.read_bytes()
+    file.write_bytes(damage := bytes(len(whole)))
+    with contextlib.closing(Spool(tmp_path, MAX_BYTES)) as spool:
+        refuse(spool, [damage, *refused])
+    file.write_bytes(whole[:bytes_put_back])
+
+    with (
+        contextlib.closing(Spool(tmp_path, MAX_BYTES)) as spool,
+        pytest.raises(firth.FirthError) if is_reported else contextlib.nullcontext(),
+    ):
+        spool.report_failures()
 
 
 def test_a_failure_is_reported_once_by_whichever_run_asks_first(tmp_path: Path) -> None:

@@ -16,6 +16,10 @@ Before the cursor passes damage, the checksum of the whole segment is saved in t
 
 **Cost:** one read of up to 4 MiB for each damaged stretch. Writes of that segment that had been refused are tried again. A cursor that 0.4.0 moved past damage still holds.
 
-The case that first showed it expected the next `flush` to succeed. That now [reports the damage](spool-restart-hid-losses.md) that the killed run had left unreported, so the case was run again with a second `flush`.
+## The report outlived the damage
 
-**Tests:** `SpoolTest.aFileIsReadAgainOnlyIfDamageThatWasPassedIsMended`, and its twin in `test_spool_files.py`.
+The case that first showed it expected the next `flush` to succeed. That [reported the damage](spool-restart-hid-losses.md) which the killed run had left unreported, and at first we gave the case a second `flush`. But the report was wrong: nothing was lost any more, and it advised a step that had been taken.
+
+Unreported damage is now saved apart for each segment, with the segment's length. It is dropped when the spool opens and finds that many bytes of intact records there. Other failures, and damage that a shorter copy leaves, are still reported.
+
+**Tests:** `SpoolTest.aFileIsReadAgainOnlyIfDamageThatWasPassedIsMended` and `anEarlierRunsFailuresAreDroppedOnlyIfACopyHasMendedThemAll`, and their twins in `test_spool_files.py`.

@@ -4,18 +4,18 @@
 
 **Cause:** [the fix for a refusal on a full disk](spool-refusal-on-full-disk.md) read a held file from its start. We had taken those repeats for harmless duplicates, which they are only in the same table.
 
-## Fix, in part
+## Fix
 
-A held file remembers the stretches between its held writes, and `resend_refused` skips them.
+The first fix kept the stretches between a file's held writes in memory. A later run still read the file from its start. We thought that the stretches could not be saved, as the disk is full just when they are known.
+
+But overwriting takes no room. The header of a stretch's first record is now replaced by that of a *gap*, which every run skips. The map in memory is gone.
 
 | Option | Verdict |
 |---|---|
-| Save the stretches | The disk is full just when they are known |
+| Save the stretches in a file | Needs room |
 | Copy the held writes to the end of the queue | Needs room, which reading them in place does not |
 | Hold no files | One refusal on a full disk would again stop every later write |
 
-**Cost:** two numbers in memory for each run of held writes.
+**Cost:** each read of a record looks at the 16 bytes behind it. A gap is not synced until its file leaves the queue, so a power cut can bring acknowledged writes back, as it can for the cursor. A client of 0.4.0 takes a gap for damage.
 
-**Still open:** a later run reads the file from its start. If the table was replaced meanwhile, the new one gets the old one's rows.
-
-**Tests:** `SpoolTest.onlyTheHeldEntriesOfAFileAreQueuedAgain` and `test_only_the_held_records_of_a_file_are_queued_again` failed before. `test_a_later_run_reads_only_the_held_records_of_a_file` and its twin in `SpoolTest` are expected to fail.
+**Tests:** `SpoolTest.onlyTheHeldEntriesOfAFileAreQueuedAgain` and `test_only_the_held_records_of_a_file_are_queued_again` failed before the first fix. `test_a_later_run_reads_only_the_held_records_of_a_file` and its twin in `SpoolTest` failed before the second.

@@ -15,6 +15,6 @@ The next run, or `resend_refused`, reads it again. `flush` fails and names the f
 | Move the refused writes to the front of their file | Frees more, but a power cut amid it looks like damage |
 | Remember each refusal, and copy it later | Memory without bound, when all of a large spool is refused |
 
-**Cost:** a later run [sends a held segment's earlier writes again](spool-held-file-resent.md). `refused()` lists a held write only once it has been copied. If the refused write ends the only segment, no room is freed for new writes.
+**Cost:** `refused()` lists a held write only once it has been copied. This fix also caused two bugs, since fixed: a held segment's [earlier writes were sent again](spool-held-file-resent.md), and [their room was not freed](spool-held-file-keeps-room.md).
 
 **Tests:** `SpoolRecoveryTest.aRefusedWriteThatCannotBeSetAsideIsKeptAndBlocksNothing`, which failed before, and `test_a_record_that_cannot_be_set_aside_stays_and_frees_the_room_behind_it`, which calls methods that are new.

@@ -37,7 +37,7 @@ class Cursor:
             if self._owes_checksum:
                 save_file(self._damaged, record.segment.checksum())
                 self._owes_checksum = False
-            os.pwrite(self._file.fileno(), record.segment.cursor_at(record.end), 0)
+            os.pwrite(self._file.fileno(), record.segment.cursor_at(record.next_start), 0)
 
     def clear(self) -> None:
         """Takes no room on the disk."""

@@ -1,8 +1,11 @@
+from collections.abc import Iterable
 from pathlib import Path
 
 from firth._errors import FirthError
 from firth._spool.folders import numbered_files, save_file
-from firth._spool.segment import Record
+from firth._spool.segment import Record, Segment
+
+_UNREPORTED = "unreported"
 
 
 class Refusals:
@@ -10,7 +13,6 @@ class Refusals:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self._unreported = folder / "unreported"
 
     def add(self, record: Record, reason: str) -> int:
         """Returns the bytes taken, once they are on the disk. A repeat replaces the same files."""
@@ -33,16 +35,33 @@ class Refusals:
     def size(self) -> int:
         return sum(path.stat().st_size for path in numbered_files(self.folder))
 
-    def save_unreported(self, failure: FirthError) -> None:
-        """Keeps the first failure that no call has raised yet, in case the program ends."""
-        if not self._unreported.exists():
-            save_file(self._unreported, f"{failure.code}: {failure}".encode(errors="replace"))
+    def save_unreported(self, failure: FirthError, damage: Record | None = None) -> None:
+        """Keeps the first failure that no call has raised yet, in case the program ends.
+
+        Damage is kept apart, under its segment's name and length, since a copy may mend it.
+        """
+        name = _UNREPORTED
+        if damage:
+            name += f"_{damage.segment.path.stem}_{max(damage.segment.confirmed, damage.end)}"
+        if not (self.folder / name).exists():
+            save_file(self.folder / name, f"{failure.code}: {failure}".encode(errors="replace"))
+
+    def forget_mended(self, segments: Iterable[Segment]) -> None:
+        by_stem = {segment.path.stem: segment for segment in segments}
+        for file in list(self.folder.glob(f"{_UNREPORTED}_*_*")):
+            _, stem, length = file.name.split("_")
+            if stem in by_stem and by_stem[stem].is_sound_up_to(int(length)):
+                file.unlink()
 
     def unreported(self) -> FirthError | None:
-        if not self._unreported.exists():
+        if not (files := self._unreported_files()):
             return None
-        code, _, message = self._unreported.read_bytes().decode(errors="replace").partition(": ")
+        code, _, message = files[0].read_bytes().decode(errors="replace").partition(": ")
         return FirthError(code, f"In an earlier run, perhaps among others: {message}")
 
     def forget_unreported(self) -> None:
-        self._unreported.unlink(missing_ok=True)
+        for file in self._unreported_files():
+            file.unlink()
+
+    def _unreported_files(self) -> list[Path]:
+        return sorted(self.folder.glob(f"{_UNREPORTED}*"))

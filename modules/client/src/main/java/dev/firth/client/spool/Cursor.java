@@ -44,7 +44,7 @@ final class Cursor {
         owesChecksum = false;
       }
       file.seek(0);
-      file.write(entry.segment.cursorAt(entry.end));
+      file.write(entry.segment.cursorAt(entry.nextStart));
     } catch (IOException ignored) {
       // The next run starts from an earlier place.
     }

@@ -14,21 +14,31 @@ public final class Entry {
 
   final long start;
   final long end;
+
+  /** Its end, or that of the gap behind it. */
+  final long nextStart;
+
   final Segment segment;
   private final byte[] data;
   private final State state;
 
-  Entry(Segment segment, long start, long end, byte[] data, State state) {
+  Entry(Segment segment, long start, long end, long nextStart, byte[] data, State state) {
     this.segment = segment;
     this.start = start;
     this.end = end;
+    this.nextStart = nextStart;
     this.data = data;
     this.state = state;
   }
 
-  /** Unique in the spool, and sorted as the records were written. */
+  /** Sorted by place, and unique in the spool though an entry may move to another's. */
   public String name() {
-    return String.format(Locale.ROOT, "%s-%010d", Folders.stem(segment.path), start);
+    return String.format(
+        Locale.ROOT, "%s-%010d-%08x", Folders.stem(segment.path), start, Segment.checksum(data));
+  }
+
+  long length() {
+    return end - start;
   }
 
   /** What was appended or, if it is not intact, all of its bytes. */
@@ -38,11 +48,11 @@ public final class Entry {
 
   /** Whether its file ends before it does, or is gone. */
   public boolean isCut() {
-    return state != State.INTACT && data.length < end - start;
+    return state != State.INTACT && data.length < length();
   }
 
   public String where() {
-    return (end - start) + " bytes at " + start + " of " + segment.path;
+    return length() + " bytes at " + start + " of " + segment.path;
   }
 
   public State state() {

@@ -50,12 +50,16 @@ final class Folders {
   }
 
   static List<Path> numberedFiles(Path folder) throws IOException {
+    return files(folder, "\\d{" + DIGITS + "}-.*\\..*");
+  }
+
+  static List<Path> files(Path folder, String namePattern) throws IOException {
     if (!Files.isDirectory(folder)) {
       return List.of();
     }
     try (Stream<Path> files = Files.list(folder)) {
       return files
-          .filter(file -> file.getFileName().toString().matches("\\d{" + DIGITS + "}-.*\\..*"))
+          .filter(file -> file.getFileName().toString().matches(namePattern))
           .sorted()
           .toList();
     }

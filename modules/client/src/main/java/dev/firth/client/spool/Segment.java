@@ -10,11 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +27,14 @@ import org.jspecify.annotations.Nullable;
  * file that a power cut exposes, can pass for a record.
  *
  * <p>The index has its confirmed length, which tells damage from a torn write.
+ *
+ * <p>A gap takes the place of records that need no second sending. It is a header whose length
+ * counts the whole gap and has its top bit set, and whose CRC-32 is of that length.
  */
 final class Segment {
   static final String SUFFIX = ".jvm";
   static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
+  private static final int GAP = 1 << 31;
   private static final int CURSOR_BYTES = Long.BYTES + Integer.BYTES;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -51,10 +55,7 @@ final class Segment {
   /** The end of its last entry that could not be set aside, and so has no other copy. */
   long heldUntil;
 
-  /** The starts and ends of the stretches before such entries, which need no second sending. */
-  private final Map<Long, Long> settled = new HashMap<>();
-
-  private long confirmed;
+  long confirmed;
   private final Name name;
   private final Index index;
 
@@ -99,10 +100,9 @@ final class Segment {
   /** Returns once the record is on the disk. The caller then confirms it. */
   void append(byte[] data) throws IOException {
     RandomAccessFile file = requireNonNull(out);
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     try {
       file.seek(size);
-      file.write(header.putLong(name.marker()).putInt(data.length).putInt(checksum(data)).array());
+      file.write(header(data.length, checksum(data)));
       file.write(data);
       file.getFD().sync();
     } catch (IOException e) {
@@ -124,11 +124,9 @@ final class Segment {
   /** Lists the records that the index has missed, through a crash or its own loss. */
   void confirmUnlisted() throws IOException {
     long length = confirmed;
-    for (long offset = confirmed; offset < size; ) {
-      Entry entry = read(offset);
-      offset = entry.end;
+    for (Entry entry : entriesFrom(confirmed)) {
       if (entry.state() == Entry.State.INTACT) {
-        length = offset;
+        length = entry.end;
       }
     }
     if (length > confirmed) {
@@ -137,27 +135,85 @@ final class Segment {
     }
   }
 
+  /** Whether so many bytes are all intact records. */
+  boolean isSoundUpTo(long length) throws IOException {
+    long sound =
+        entriesFrom(0).stream()
+            .filter(entry -> entry.state() == Entry.State.INTACT && entry.start < length)
+            .mapToLong(entry -> Math.min(entry.end, length) - entry.start)
+            .sum();
+    return sound == length;
+  }
+
   void hold(Entry entry) {
-    if (heldUntil < entry.start) {
-      settled.put(heldUntil, entry.start);
-    }
+    settleUntil(entry.start);
     heldUntil = entry.end;
   }
 
-  long skipSettled(long offset) {
-    return settled.getOrDefault(offset, offset);
+  /** Has no run read what lies between the last held entry and here. */
+  void settleUntil(long offset) {
+    try {
+      markGap(heldUntil, offset);
+    } catch (IOException ignored) {
+      // Like the cursor, it only spares duplicates.
+    }
   }
 
-  void cutAfterHeld() throws IOException {
+  void markGap(long start, long end) throws IOException {
+    if (start + HEADER_BYTES <= end && end <= path.toFile().length()) {
+      overwrite(start, gapHeader(end - start));
+    }
+  }
+
+  byte[] gapHeader(long length) {
+    int field = GAP | Math.toIntExact(length);
+    return header(field, checksum(ByteBuffer.allocate(Integer.BYTES).putInt(field).array()));
+  }
+
+  private byte[] header(int length, int checksum) {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    return header.putLong(name.marker()).putInt(length).putInt(checksum).array();
+  }
+
+  /** For bytes that are missing, one stands in, so that it is still read as damage. */
+  byte[] asStored(Entry entry) {
+    byte[] data = entry.data();
+    if (entry.state() != Entry.State.INTACT) {
+      return data.length > 0 ? data : new byte[1];
+    }
+    ByteBuffer stored = ByteBuffer.allocate(HEADER_BYTES + data.length);
+    return stored.put(header(data.length, checksum(data))).put(data).array();
+  }
+
+  /** Takes no room on the disk. */
+  void overwrite(long offset, byte[] bytes) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(offset);
+      file.write(bytes);
+    }
+  }
+
+  void sync() throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.getFD().sync();
+    }
+  }
+
+  void cut(long length) throws IOException {
     // In this order, no crash leaves the file shorter than the index says.
-    index.save(name, heldUntil);
-    if (path.toFile().length() > heldUntil) {
+    boolean isLonger = path.toFile().length() > length;
+    if (isLonger) {
+      markGap(length, size);
+      sync();
+    }
+    index.save(name, length);
+    if (isLonger) {
       try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-        file.setLength(heldUntil);
+        file.setLength(length);
       }
     }
-    size = heldUntil;
-    confirmed = heldUntil;
+    size = length;
+    confirmed = length;
   }
 
   void delete() throws IOException {
@@ -174,12 +230,23 @@ final class Segment {
     }
   }
 
-  /** The record that starts here, or else the bytes up to the next marker. */
-  Entry read(long start) throws IOException {
+  List<Entry> entriesFrom(long from) throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    for (long offset = from; offset < size; ) {
+      Entry entry = read(offset);
+      entries.add(entry);
+      offset = entry.nextStart;
+    }
+    return entries;
+  }
+
+  /** The record that starts here or behind a gap, or else the bytes up to the next marker. */
+  Entry read(long offset) throws IOException {
     if (Files.notExists(path)) {
-      return damageAt(start, new byte[0]);
+      return unreadableEnd(offset, new byte[0]);
     }
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      long start = pastGaps(file, offset);
       long present = Math.max(0, Math.min(size, file.length()) - start);
       long most = present - HEADER_BYTES;
       if (most > 0) {
@@ -188,12 +255,26 @@ final class Segment {
         if (length > 0 && length <= most) {
           byte[] data = read(file, start + HEADER_BYTES, length);
           if (checksum(data) == header.getInt()) {
-            return new Entry(this, start, start + HEADER_BYTES + length, data, Entry.State.INTACT);
+            long end = start + HEADER_BYTES + length;
+            return new Entry(this, start, end, pastGaps(file, end), data, Entry.State.INTACT);
           }
         }
       }
-      return damageAt(start, read(file, start, Math.toIntExact(present)));
+      return damageAt(file, start, read(file, start, Math.toIntExact(present)));
     }
+  }
+
+  private long pastGaps(RandomAccessFile file, long from) throws IOException {
+    long offset = from;
+    while (offset + HEADER_BYTES <= Math.min(size, file.length())) {
+      byte[] header = read(file, offset, HEADER_BYTES);
+      int length = ByteBuffer.wrap(header).getInt(Long.BYTES) & ~GAP;
+      if (length == 0 || length > size - offset || !Arrays.equals(header, gapHeader(length))) {
+        break;
+      }
+      offset += length;
+    }
+    return offset;
   }
 
   private static byte[] read(RandomAccessFile file, long from, int length) throws IOException {
@@ -203,15 +284,20 @@ final class Segment {
     return bytes;
   }
 
-  private Entry damageAt(long start, byte[] rest) {
+  private Entry damageAt(RandomAccessFile file, long start, byte[] rest) throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(rest);
     for (int i = 1; i + Long.BYTES <= rest.length; i++) {
       if (bytes.getLong(i) == name.marker()) {
-        return new Entry(this, start, start + i, Arrays.copyOf(rest, i), Entry.State.DAMAGED);
+        long next = pastGaps(file, start + i);
+        return new Entry(this, start, start + i, next, Arrays.copyOf(rest, i), Entry.State.DAMAGED);
       }
     }
+    return unreadableEnd(start, rest);
+  }
+
+  private Entry unreadableEnd(long start, byte[] rest) {
     Entry.State state = start < confirmed ? Entry.State.DAMAGED : Entry.State.UNFINISHED;
-    return new Entry(this, start, size, rest, state);
+    return new Entry(this, start, size, size, rest, state);
   }
 
   /** A place in this file. Its checksum covers the file's name, so it holds for no other. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Removing is not synced. After a power cut some records come back, and are sent as duplicates.
  *
  * <p>If the disk has no room to set an entry aside, its segment is held: it leaves the queue in its
- * turn, but stays on the disk, and the next run reads it again.
+ * turn, but stays on the disk with only such entries, and the next run reads it again.
  */
 public final class Spool implements Closeable {
   private static final long SEGMENT_BYTES = 4 << 20;
@@ -124,6 +124,7 @@ public final class Spool implements Closeable {
     start = segments.isEmpty() ? 0 : cursor.load(segments.get(0));
     appendedBytes = segments.stream().mapToLong(segment -> segment.size).sum() - start;
     refusedBytes = refusals.size();
+    refusals.forgetMended(segments);
     inherited = refusals.unreported();
     inheritedAcknowledged = acknowledged.load();
     rewind();
@@ -240,8 +241,8 @@ public final class Spool implements Closeable {
     for (; readIndex < segments.size(); readIndex++, readOffset = 0) {
       Segment segment = segments.get(readIndex);
       if (readOffset < segment.size) {
-        Entry entry = segment.read(segment.skipSettled(readOffset));
-        readOffset = entry.end;
+        Entry entry = segment.read(readOffset);
+        readOffset = entry.nextStart;
         return entry;
       } else if (!segment.isSealed()) {
         break;
@@ -259,11 +260,13 @@ public final class Spool implements Closeable {
     requireOpen();
     // An earlier deletion may have failed.
     deleteFinished();
-    if (oldest.segment.heldUntil == 0) {
+    if (oldest.segment.heldUntil > 0) {
+      oldest.segment.settleUntil(oldest.nextStart);
+    } else {
       cursor.movePast(oldest);
     }
-    removedBytes += oldest.end - start;
-    start = oldest.end;
+    removedBytes += oldest.nextStart - start;
+    start = oldest.nextStart;
     notifyAll();
     deleteFinished();
   }
@@ -276,7 +279,7 @@ public final class Spool implements Closeable {
           new FirthException(
               reason.code(), "Set aside in " + refusals.folder() + ". " + reason.getMessage());
       refusedBytes += refusals.add(entry, reason);
-      refusals.saveUnreported(failure);
+      refusals.saveUnreported(failure, entry.state() == Entry.State.INTACT ? null : entry);
       return failure;
     } catch (IOException e) {
       entry.segment.hold(entry);
@@ -291,7 +294,7 @@ public final class Spool implements Closeable {
   public synchronized void saveUnreported(FirthException failure) {
     try {
       if (!closed) {
-        refusals.saveUnreported(failure);
+        refusals.saveUnreported(failure, null);
       }
     } catch (IOException ignored) {
       // This run can still report it.
@@ -378,7 +381,7 @@ public final class Spool implements Closeable {
       cursor.clear();
       Segment first = segments.get(0);
       if (first.heldUntil > 0) {
-        first.cutAfterHeld();
+        Compaction.compact(first);
         held.add(first);
       } else {
         first.delete();

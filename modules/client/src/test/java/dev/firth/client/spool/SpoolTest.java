@@ -8,17 +8,20 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SpoolTest {
   /** Two records fill a segment. */
   private static final int MAX_BYTES = 16 * 200;
+
+  private static final int ONE_SEGMENT = 1 << 20;
 
   @TempDir Path folder;
 
@@ -116,8 +119,7 @@ final class SpoolTest {
         for (Entry entry = spool.read(); entry != null; entry = spool.read()) {
           found.append(entry.data()[0]);
           if (refused.contains(String.valueOf(entry.data()[0]))) {
-            assertThat(spool.setAside(entry, new FirthException(ErrorCode.INVALID, "No fit")))
-                .hasMessageContaining("Left in");
+            assertThat(spool.setAside(entry, misfit())).hasMessageContaining("Left in");
           }
           spool.remove(entry);
         }
@@ -130,7 +132,6 @@ final class SpoolTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Only memory has what was sent", withExceptions = AssertionError.class)
   void aLaterRunReadsOnlyTheHeldEntriesOfAFile() throws IOException {
     holdSecond();
 
@@ -138,11 +139,88 @@ final class SpoolTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Only a held file's end is cut", withExceptions = AssertionError.class)
   void theRoomBeforeAHeldEntryIsFreed() throws IOException {
     holdSecond();
 
     assertThat(Files.size(Folders.numberedFiles(folder).get(0))).isLessThan(200);
+  }
+
+  /** Each run ends at a random entry or at the end, and some of what it reads is refused. */
+  @Test
+  void runsOnAFullDiskKeepExactlyWhatIsUnsent() throws IOException {
+    for (int seed = 0; seed < 30; seed++) {
+      Random random = new Random(seed);
+      Path own = Files.createDirectory(folder.resolve("seed" + seed));
+      Files.createFile(own.resolve("refused"));
+      List<byte[]> unsent = new ArrayList<>();
+      try (Spool spool = Spool.open(own, ONE_SEGMENT)) {
+        for (byte number = 0; number < 12; number++) {
+          unsent.add(Arrays.copyOf(new byte[] {number}, 1 + random.nextInt(60)));
+          spool.append(unsent.get(number));
+        }
+      }
+      while (!unsent.isEmpty()) {
+        int count = Math.min(unsent.size(), 1 + random.nextInt(2 * unsent.size()));
+        try (Spool spool = Spool.open(own, ONE_SEGMENT)) {
+          for (byte[] expected : List.copyOf(unsent.subList(0, count))) {
+            Entry entry = spool.read();
+            assertThat(entry.data()).as("seed %d", seed).isEqualTo(expected);
+            if (random.nextBoolean()) {
+              assertThat(spool.setAside(entry, misfit())).hasMessageContaining("Left in");
+            } else {
+              unsent.remove(expected);
+            }
+            spool.remove(entry);
+          }
+        }
+      }
+      assertThat(Folders.numberedFiles(own)).isEmpty();
+    }
+  }
+
+  @Test
+  void anEntryThatHasMovedDoesNotReplaceOneThatWasSetAsideFromItsPlace() throws IOException {
+    Path refused = folder.resolve("refused");
+    try (Spool spool = filled()) {
+      setNextAside(spool);
+      // With a folder in this place, no file can be saved.
+      Files.createDirectories(refused.resolve("unfinished/full"));
+      setNextAside(spool);
+    }
+    Files.delete(refused.resolve("unfinished/full"));
+    Files.delete(refused.resolve("unfinished"));
+
+    try (Spool spool = open()) {
+      setNextAside(spool);
+      assertThat(spool.refusals().writes().size()).isEqualTo(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"232, false, false", "116, false, true", "0, false, true", "232, true, true"})
+  void anEarlierRunsFailuresAreDroppedOnlyIfACopyHasMendedThemAll(
+      int bytesPutBack, boolean alsoRefused, boolean isReported) throws IOException {
+    filled().close();
+    Path file = Folders.numberedFiles(folder).get(0);
+    byte[] whole = Files.readAllBytes(file);
+    Files.write(file, new byte[whole.length]);
+    try (Spool spool = open()) {
+      setNextAside(spool);
+      if (alsoRefused) {
+        setNextAside(spool);
+      }
+    }
+    Files.write(file, Arrays.copyOf(whole, bytesPutBack));
+
+    try (Spool spool = open()) {
+      assertThat(spool.inheritedFailure() != null).isEqualTo(isReported);
+    }
+  }
+
+  private static void setNextAside(Spool spool) throws IOException {
+    Entry entry = spool.read();
+    assertThat(spool.setAside(entry, misfit())).hasMessageContaining("No fit");
+    spool.remove(entry);
   }
 
   private void holdSecond() throws IOException {
@@ -150,10 +228,13 @@ final class SpoolTest {
     try (Spool spool = filled()) {
       spool.remove(spool.read());
       Entry second = spool.read();
-      assertThat(spool.setAside(second, new FirthException(ErrorCode.INVALID, "No fit")))
-          .hasMessageContaining("Left in");
+      assertThat(spool.setAside(second, misfit())).hasMessageContaining("Left in");
       spool.remove(second);
     }
+  }
+
+  private static FirthException misfit() {
+    return new FirthException(ErrorCode.INVALID, "No fit");
   }
 
   private Spool open() throws IOException {
