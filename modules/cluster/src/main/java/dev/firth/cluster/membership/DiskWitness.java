@@ -20,7 +20,10 @@ final class DiskWitness {
   static CompletableFuture<Void> require(Storage storage, String incarnation) {
     String key = key(incarnation);
     return storage.swapsMayCreate()
-        ? storage.get(key).thenAccept(it -> it.orElseThrow(() -> DamagedException.missing(key)))
+        ? storage
+            .get(key)
+            .thenApply(it -> it.orElseThrow(() -> DamagedException.missing(key)))
+            .thenAccept(_ -> {})
         : Futures.done();
   }
 
