@@ -552,6 +552,24 @@ paths:
         "200": { description: It is noted }
         default: { $ref: "#/components/responses/Error" }
 
+  /api/imports/{table}/sent-files:
+    parameters: [$ref: "#/components/parameters/Table"]
+    post:
+      operationId: sentFiles
+      summary: Notes files that are sent as streaming writes. Needs the scope write.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [aliases]
+              properties:
+                aliases: { type: array, maxItems: 1000, items: { type: string }, description: loaded-files then gives a file with one of these as changed }
+      responses:
+        "200": { description: They are noted }
+        default: { $ref: "#/components/responses/Error" }
+
   /api/imports/{table}/loaded-files:
     parameters: [$ref: "#/components/parameters/Table"]
     post:

@@ -1,6 +1,7 @@
 """The same command, night after night: new files, and replacing a table or its partitions."""
 
 import json
+import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -230,7 +231,22 @@ def test_equal_files_under_other_folder_values_are_each_loaded_once(
     assert sorted(cluster.read(table, 0)["robot"].to_pylist()) == ["r1", "r2"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a new file")
+def test_a_twin_is_told_by_its_bytes_wherever_the_loaded_file_lies(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    nightly = "import", table, str(tmp_path), "--new-files", "--skip-changed"
+    arrive(tmp_path / "robot=a", 0, 1, 2)
+    for file in (tmp_path / "robot=a").iterdir():
+        os.utime(file, (1e9, 1e9))
+    cluster.firth(*nightly)
+    os.renames(tmp_path / "robot=a/0.csv", tmp_path / "done/robot=a/0.csv")
+    shutil.copytree(tmp_path / "done/robot=a", tmp_path / "robot=b")
+    os.renames(tmp_path / "robot=a/1.csv", tmp_path / "robot=c/1.csv")
+    cluster.firth(*nightly)
+
+    assert numbers(cluster, table) == [0, 0, 1, 2]
+
+
 @pytest.mark.parametrize("how", ["copied", "moved on the store", "streamed"])
 def test_a_file_whose_rows_the_table_has_is_not_loaded_again(
     cluster: DevCluster, table: str, tmp_path: Path, how: str
@@ -252,9 +268,40 @@ def test_a_file_whose_rows_the_table_has_is_not_loaded_again(
         cluster.firth("import", table, place)
         store.move(f"{folder}/0.csv", f"{folder}/done.csv")
 
-    cluster.firth("import", table, place, "--new-files", "--skip-changed")
-
+    nightly = "import", table, place, "--new-files", "--skip-changed"
+    assert "--allow-copies" in refusal(cluster, *nightly)
     assert numbers(cluster, table) == [0]
+
+    cluster.firth(*nightly, "--allow-copies")
+    assert numbers(cluster, table) == [0, 0]
+
+
+def test_equal_files_without_rows_or_of_other_days_stop_no_night(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    for night in 1, 2:
+        arrive(tmp_path / f"night={night}", 0)
+        (tmp_path / f"quiet-{night}.csv").write_text("day,n\n")
+        cluster.firth("import", table, str(tmp_path), "--new-files")
+
+    assert numbers(cluster, table) == [0, 0]
+
+
+def test_of_two_imports_that_race_for_a_moving_file_one_is_refused(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    arrive(tmp_path / "depot=a", 0)
+    cluster.firth("import", table, str(tmp_path))
+    arrive(tmp_path / "depot=b", 1)
+    for run, (here, there) in enumerate([("b", "c"), ("c", "d")]):
+        cluster.firth("import", "plan", table, str(tmp_path), "--new-files", f"--id={table}{run}")
+        cluster.firth("import", "work", f"{table}{run}")
+        (tmp_path / f"depot={here}").rename(tmp_path / f"depot={there}")
+
+    cluster.firth("import", "commit", f"{table}0")
+
+    assert "by another path" in refusal(cluster, "import", "commit", f"{table}1")
+    assert numbers(cluster, table) == [0, 1]
 
 
 def test_an_empty_folder_has_no_new_files(cluster: DevCluster, table: str, tmp_path: Path) -> None:

@@ -17,7 +17,4 @@ It stops, and does not skip, since an unchanged file may be copied with its time
 
 **Test:** `test_a_moved_file_is_not_taken_for_new_but_its_lookalike_is`.
 
-**Cannot be fixed:** a copy with a new time, or a moved object, is the same to the command as a new file with equal rows. A digest of the whole file would not tell them apart: it would stop every job whose source exports the same rows on two days.
-`test_a_file_whose_rows_the_table_has_is_not_loaded_again` is expected to fail for both, and for a file that `firth write` sent.
-
-**Left as it is:** `firth write` sends rows, and no commit could record its files. A record that is made before the rows would hide a file that was only partly sent, and one that is made after them can be lost. The second would narrow the gap, and was not tried. A file whose rows were rolled back stays remembered, since otherwise the next night would undo the rollback.
+**Later:** this fix left [copies and streamed files](import-copies.md), and [rollbacks](import-rolled-back-files.md).

@@ -48,7 +48,7 @@ A plan that names no file counts as one, by its inputs and options. So the claim
 ## What it forgets
 
 At first `--replace` simply emptied the record. A rollback of a bad night then brings the old rows back, and `--new-files` would have doubled them. Never forgetting is safe, but then a file whose rows were replaced cannot be loaded as new.
-So replaced runs are set aside, and count again once the main branch has gone back. Files of an import that is rolled back stay remembered: merged runs do not know their versions.
+So 0.4.0 set replaced runs aside until the next rollback. Now the record is [built again after a rollback](../bugs/import-rolled-back-files.md).
 
 ## Wrong guesses
 

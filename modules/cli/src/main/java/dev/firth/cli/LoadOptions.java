@@ -20,6 +20,11 @@ final class LoadOptions {
       description = "With --new-files, leave out loaded files that have changed since (refused).")
   boolean skipChanged;
 
+  @Option(
+      names = "--allow-copies",
+      description = "With --new-files, load files that look like copies of loaded ones (refused).")
+  boolean allowCopies;
+
   @Option(names = "--replace", description = "Take the place of all the table's rows.")
   boolean replace;
 
@@ -50,6 +55,9 @@ final class LoadOptions {
           "Give only one of --append, --new-files, --replace and --replace-partitions");
     }
     return new Load(
-        given.isEmpty() ? Load.Mode.PLAIN : given.getFirst(), skipChanged, discardStreamedRows);
+        given.isEmpty() ? Load.Mode.PLAIN : given.getFirst(),
+        skipChanged,
+        allowCopies,
+        discardStreamedRows);
   }
 }

@@ -3,6 +3,7 @@ package dev.firth.importer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.client.Api;
 import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.TableLayout;
@@ -38,7 +39,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -49,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  * The first write that fails ends the reading.
  */
 public final class FileWrites {
+  private static final int ALIASES_AT_ONCE = 250;
   private static final long MOST_KEPT_BYTES =
       Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
 
@@ -121,6 +125,7 @@ public final class FileWrites {
     if (writer != null) {
       earlier = new EarlierRun(client.api(), layout, writer + "/files", trial.count);
     }
+    noteSent(files, inputs);
     RowSchema read = trial.columns;
     Consumer<List<BucketRows>> sender =
         rows -> send(read == schema ? rows : ByName.convert(read, schema, rows));
@@ -129,6 +134,19 @@ public final class FileWrites {
     }
     RowFeed feed = new RowFeed(read, new WriteCuts(), rows -> sender.accept(rows.take()));
     return finish(() -> read(quiet, files, feed));
+  }
+
+  /**
+   * Makes {@code firth import --new-files} stop at these files. It does not skip them, so the note
+   * can come before the rows.
+   */
+  private void noteSent(List<InputFile> files, Inputs inputs) throws IOException {
+    String path = "/api/imports/" + Api.segment(layout.table().name().toString()) + "/sent-files";
+    FileSample.of(files, inputs).stream()
+        .flatMap(one -> Stream.concat(one.copied(true).stream(), one.copied(false).stream()))
+        .distinct()
+        .gather(Gatherers.windowFixed(ALIASES_AT_ONCE))
+        .forEach(some -> client.api().call("POST", path, Map.of("aliases", some)));
   }
 
   /**

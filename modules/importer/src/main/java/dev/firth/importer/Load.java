@@ -7,9 +7,11 @@ import dev.firth.client.ImportPlan;
  *
  * @param skipChanged with {@link Mode#NEW_FILES}, whether to leave out a file that has changed
  *     since the table loaded it
+ * @param allowCopies likewise, whether to load a new file that has the bytes of a loaded one
  * @param discardStreamedRows whether the rows that it replaces may have been streamed
  */
-public record Load(Mode mode, boolean skipChanged, boolean discardStreamedRows) {
+public record Load(
+    Mode mode, boolean skipChanged, boolean allowCopies, boolean discardStreamedRows) {
   /** What the job does if the table exists. */
   public enum Mode {
     /** Makes the first load, or adds new files to a streaming table that no import made. */
@@ -23,6 +25,9 @@ public record Load(Mode mode, boolean skipChanged, boolean discardStreamedRows) 
   public Load {
     if (skipChanged && mode != Mode.NEW_FILES) {
       throw new IllegalArgumentException("--skip-changed needs --new-files");
+    }
+    if (allowCopies && mode != Mode.NEW_FILES) {
+      throw new IllegalArgumentException("--allow-copies needs --new-files");
     }
     if (discardStreamedRows && mode != Mode.REPLACE && mode != Mode.REPLACE_PARTITIONS) {
       throw new IllegalArgumentException(

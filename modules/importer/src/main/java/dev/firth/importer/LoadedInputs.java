@@ -61,6 +61,10 @@ final class LoadedInputs {
     return loaded;
   }
 
+  Set<InputFile> changed() {
+    return changed;
+  }
+
   boolean anyLoaded() {
     return !loaded.isEmpty();
   }
@@ -95,7 +99,7 @@ final class LoadedInputs {
     return files.stream().filter(file -> !loaded.contains(file)).toList();
   }
 
-  private static String some(Set<InputFile> files) {
+  static String some(Set<InputFile> files) {
     return files.stream().limit(NAMED).map(InputFile::uri).collect(Collectors.joining(", "))
         + (files.size() > NAMED ? " and others" : "");
   }

@@ -33,7 +33,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -156,21 +155,9 @@ public final class Planner {
         : Optional.of(openOrResume(series + had.imports(), job, files));
   }
 
-  /** Only files with new names are sampled, so that a night does not read all the earlier ones. */
   private List<InputFile> newFiles(Job job, LoadedInputs had, Consumer<String> notes)
       throws IOException {
-    List<InputFile> files = had.onlyNew(job.load().skipChanged(), notes);
-    List<InputFile> sampled = FileSamples.addTo(files, inputs);
-    if (sampled.equals(files)) {
-      return files;
-    }
-    List<InputFile> sought = FileSamples.toLookUp(sampled, had.loaded(), job.read());
-    Set<String> unknown =
-        new LoadedInputs(client, job.table(), sought)
-            .onlyNew(job.load().skipChanged(), notes).stream()
-                .map(InputFile::uri)
-                .collect(Collectors.toSet());
-    return sampled.stream().filter(file -> unknown.contains(file.uri())).toList();
+    return new NewFiles(client, inputs, job).among(had, notes);
   }
 
   /** An import that cannot be resumed leaves its place to the next number. */
@@ -232,7 +219,8 @@ public final class Planner {
   }
 
   private ImportStatus open(String id, Job job, List<InputFile> found) throws IOException {
-    List<InputFile> files = FileSamples.addTo(found, inputs);
+    List<InputFile> files =
+        job.load().mode() == Load.Mode.NEW_FILES ? found : FileSample.addTo(found, inputs);
     int count = requireNonNullElse(job.parts(), Parts.suggested(files));
     if (count < 1 || count > Parts.MAX_PARTS) {
       throw new IllegalArgumentException("--parts must be from 1 to " + Parts.MAX_PARTS);
@@ -303,8 +291,7 @@ public final class Planner {
       ExistingTable table = new ExistingTable(job.table(), metadata(client, job.table()));
       if (job.load().mode() == Load.Mode.PLAIN) {
         table.requireNoEarlierImport();
-        new LoadedInputs(client, job.table(), FileSamples.toLookUp(files, Set.of(), job.read()))
-            .requireAllNew();
+        new LoadedInputs(client, job.table(), files).requireAllNew();
       }
       table.requireAsDescribed(job, existing.get());
       readers.tryOut(files, existing.get());
@@ -380,7 +367,10 @@ public final class Planner {
                 .formatted(earlier.id(), left.size(), left.getFirst().uri()));
       }
     }
-    List<InputFile> mended = FileSamples.addTo(pinned.changed(files), inputs);
+    List<InputFile> mended =
+        FileSample.of(pinned.changed(files), inputs).stream()
+            .map(one -> one.knownBy(one.moved(true)))
+            .toList();
     if (!mended.isEmpty()) {
       bulk.amendInputs(pinned.with(mended).json());
       notes.accept(

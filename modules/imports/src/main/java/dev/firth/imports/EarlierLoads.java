@@ -8,10 +8,13 @@ import dev.firth.imports.loaded.FileRecords;
 import dev.firth.imports.loaded.HashedFiles;
 import dev.firth.imports.loaded.SourceFile;
 import dev.firth.runtime.Loop;
+import dev.firth.tables.ImportTables.Imported;
 import dev.firth.tables.ImportTables.Mark;
 import dev.firth.tables.ImportTables.State;
 import dev.firth.tables.ImportTables.Target;
 import dev.firth.tables.head.Waves;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -21,16 +24,23 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Builds a table's record of the files that releases up to 0.3.0 loaded, which kept none. */
+/**
+ * Builds a table's record of loaded files from its imports' outcomes and plans. That is needed
+ * after a rollback, and for releases up to 0.3.0, which kept no record.
+ */
 final class EarlierLoads {
   private record Committed(String id, long version) {}
+
+  private record Wanted(UUID table, Imported imported) {}
 
   private final Loop loop;
   private final Records records;
   private final InputPages pages;
-  private final Map<UUID, CompletableFuture<FileRecord>> running = new HashMap<>();
+  private final Amendments amendments;
+  private final Map<Wanted, CompletableFuture<FileRecord>> running = new HashMap<>();
 
-  EarlierLoads(Loop loop, Records records, InputPages pages) {
+  EarlierLoads(Loop loop, Records records, InputPages pages, Amendments amendments) {
+    this.amendments = amendments;
     this.loop = loop;
     this.records = records;
     this.pages = pages;
@@ -46,43 +56,75 @@ final class EarlierLoads {
         : Optional.empty();
   }
 
-  /** For a head that names no record. The first to need it makes it. */
+  /** The first to need it makes it. */
   CompletableFuture<FileRecord> record(Target head, UUID table, FileRecords stored) {
+    Wanted wanted = new Wanted(table, head.imported());
     if (head.reserved() || (head.cleared() == 0 && committedIn(head, table).isEmpty())) {
       return completedFuture(FileRecord.EMPTY);
-    } else if (running.get(table) instanceof CompletableFuture<FileRecord> shared) {
+    } else if (running.get(wanted) instanceof CompletableFuture<FileRecord> shared) {
       return shared;
     }
     CompletableFuture<FileRecord> started =
         stored
-            .findEarlier()
+            .findRebuilt(head.imported())
             .thenCompose(
                 found ->
                     found.isPresent() ? completedFuture(found.get()) : build(head, table, stored));
-    running.put(table, started);
-    return started.whenComplete((_, _) -> running.remove(table));
+    running.put(wanted, started);
+    return started.whenComplete((_, _) -> running.remove(wanted));
   }
 
   /** An import whose mark has left the head had its outcome stored before. */
   private CompletableFuture<FileRecord> build(Target head, UUID table, FileRecords stored) {
     return records
         .settledIds()
+        .thenApply(ids -> ids.stream().filter(id -> !head.marks().containsKey(id)).toList())
         .thenCompose(ids -> Waves.flatMap(ids, Waves.RECORDS, id -> settled(id, head, table)))
-        .thenCompose(
-            settled -> {
-              CompletableFuture<FileRecord> record = completedFuture(FileRecord.EMPTY);
-              for (Committed one :
-                  Stream.concat(settled.stream(), committedIn(head, table).stream())
-                      .distinct()
-                      .sorted(Comparator.comparingLong(Committed::version))
-                      .toList()) {
-                record =
-                    record.thenCompose(
-                        soFar -> filesOf(one.id()).thenCompose(files -> stored.add(soFar, files)));
-              }
-              return record;
-            })
-        .thenCompose(whole -> stored.putEarlier(whole).thenApply(_ -> whole));
+        .thenApply(
+            settled ->
+                Stream.concat(settled.stream(), committedIn(head, table).stream())
+                    .sorted(Comparator.comparingLong(Committed::version))
+                    .toList())
+        .thenCompose(all -> replay(all, head, stored))
+        .thenCompose(whole -> stored.putRebuilt(head.imported(), whole).thenApply(_ -> whole));
+  }
+
+  private CompletableFuture<FileRecord> replay(
+      List<Committed> all, Target head, FileRecords stored) {
+    Imported imported = head.imported();
+    long uncounted = all.size() - imported.count();
+    if (uncounted < 0 && imported.rolledBack()) {
+      throw new FirthException(
+          ErrorCode.INTERNAL,
+          "Table %s was rolled back, and %s lacks %d of its imports, so its loaded files are not known. Restore those objects, or import with --replace"
+              .formatted(head.name(), Records.OUTCOMES, -uncounted));
+    }
+    FileRecord empty = FileRecords.emptyAt(imported);
+    CompletableFuture<FileRecord> record = completedFuture(empty);
+    for (int i = 0; i < all.size(); i++) {
+      Committed one = all.get(i);
+      boolean followedLinks = i >= uncounted;
+      if (imported.undone().stream().noneMatch(range -> range.contains(one.version()))) {
+        record =
+            record.thenCompose(
+                soFar ->
+                    records
+                        .findPlanWarily(one.id(), true)
+                        .thenApply(Optional::orElseThrow)
+                        .thenCompose(
+                            plan ->
+                                filesOf(plan, followedLinks)
+                                    .thenCompose(
+                                        files ->
+                                            stored.add(forgets(plan) ? empty : soFar, files))));
+      }
+    }
+    return record;
+  }
+
+  /** Nothing tells whether a release up to 0.4.0 rolled its replacement back. */
+  private static boolean forgets(Plan plan) {
+    return plan.safeDefaults() && plan.request().replace() == PlanRequest.Replace.TABLE;
   }
 
   /** A damaged outcome matters only if its plan is for this table's name. */
@@ -115,14 +157,17 @@ final class EarlierLoads {
         : Stream.empty();
   }
 
-  private CompletableFuture<HashedFiles> filesOf(String id) {
-    return records
-        .findPlanWarily(id, true)
-        .thenApply(Optional::orElseThrow)
+  private CompletableFuture<HashedFiles> filesOf(Plan plan, boolean followedLinks) {
+    return amendments
+        .read(plan)
         .thenCompose(
-            plan ->
-                PlannedFiles.read(loop, pages, plan.inputs(), EarlierLoads::withAnyPaths)
-                    .thenApply(files -> files.all(plan.request())));
+            amendment ->
+                PlannedFiles.read(
+                    loop,
+                    pages,
+                    amendment.inputsOf(plan),
+                    files -> followedLinks ? files : withAnyPaths(files)))
+        .thenApply(files -> files.recorded(plan.request()));
   }
 
   private static List<SourceFile> withAnyPaths(List<SourceFile> files) {

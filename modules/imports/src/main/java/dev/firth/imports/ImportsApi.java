@@ -101,6 +101,7 @@ final class ImportsApi implements ApiHandler {
       case "GET /*/inputs" -> onPlan(request, p -> inputs(p, request.query().get("page")));
       case "POST /*/input-pages" -> putPage(request);
       case "POST /*/loaded-files" -> loadedFiles(request);
+      case "POST /*/sent-files" -> sentFiles(request);
       case "POST /*/commit" -> onPlan(request, p -> auditedCommit(p, request));
       case "POST /*/amend" -> onPlan(request, p -> amend(p, request));
       case "PUT /*/parts/*/bad-rows" ->
@@ -404,6 +405,26 @@ final class ImportsApi implements ApiHandler {
     request.access().require(Scope.IMPORT, table);
     return loop.serve(() -> parseFiles(request.body()))
         .thenCompose(files -> lifecycle.loadedFiles(table, files));
+  }
+
+  private CompletableFuture<ObjectNode> sentFiles(ApiRequest request) {
+    TableName table = TableName.parse(request.path().getFirst());
+    request.access().require(Scope.WRITE, table);
+    return loop.serve(() -> parseAliases(request.body()))
+        .thenCompose(aliases -> lifecycle.noteSent(table, aliases))
+        .thenApply(_ -> Json.MAPPER.createObjectNode());
+  }
+
+  private static List<String> parseAliases(byte[] body) {
+    JsonNode aliases = Json.readRequest(body, ObjectNode.class).path("aliases");
+    if (!aliases.isArray()
+        || aliases.size() > SentFiles.MOST_AT_ONCE
+        || !aliases.valueStream().allMatch(JsonNode::isTextual)) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "'aliases' must be an array of up to " + SentFiles.MOST_AT_ONCE + " strings");
+    }
+    return aliases.valueStream().map(JsonNode::asText).toList();
   }
 
   private static List<SourceFile> parseFiles(byte[] body) {

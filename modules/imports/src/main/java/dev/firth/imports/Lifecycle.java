@@ -139,6 +139,10 @@ final class Lifecycle {
                                 .putPOJO("open", openOn(head))));
   }
 
+  CompletableFuture<Void> noteSent(TableName name, List<String> aliases) {
+    return tables.read(name).thenCompose(head -> loaded.noteSent(head, aliases));
+  }
+
   /** Commits if the import is open. The caller has read the progress after the request came. */
   CompletableFuture<Standing> commit(
       Standing now, Progress progress, ImportCommits.Options options) {

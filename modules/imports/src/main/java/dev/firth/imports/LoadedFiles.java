@@ -12,10 +12,12 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
+import dev.firth.tables.Definition;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.ImportTables.RecordSwap;
 import dev.firth.tables.ImportTables.Target;
 import dev.firth.tables.rules.ImportRules;
+import dev.firth.tables.rules.StreamRules;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -54,7 +56,7 @@ final class LoadedFiles {
 
     this.pages = pages;
     this.tables = tables;
-    this.earlier = new EarlierLoads(loop, records, pages);
+    this.earlier = new EarlierLoads(loop, records, pages, new Amendments(storage, pages));
   }
 
   CompletableFuture<PlannedFiles> of(Plan plan, Amendment amendment) {
@@ -77,7 +79,35 @@ final class LoadedFiles {
                     (_, stored, record) ->
                         stored
                             .find(record, hashed)
-                            .thenCompose(had -> addDoubtful(had, files, stored, record))));
+                            .thenCompose(had -> addDoubtful(had, files, stored, record))))
+        .thenCompose(had -> addSent(had, files, requireNonNull(head.table())));
+  }
+
+  CompletableFuture<Void> noteSent(Target head, List<String> aliases) {
+    if (head.table() == null || head.reserved()) {
+      throw new FirthException(ErrorCode.NOT_FOUND, "There is no table " + head.name());
+    }
+    return new SentFiles(storage, head.table().ref().uuid()).add(aliases);
+  }
+
+  private CompletableFuture<NavigableMap<Integer, Boolean>> addSent(
+      NavigableMap<Integer, Boolean> had, List<SourceFile> files, Definition table) {
+    List<String> aliases = files.stream().flatMap(file -> file.aliases().stream()).toList();
+    if (aliases.isEmpty() || StreamRules.buckets(table.properties()) == 0) {
+      return completedFuture(had);
+    }
+    return new SentFiles(storage, table.ref().uuid())
+        .find(aliases)
+        .thenApply(Set::copyOf)
+        .thenApply(
+            sent -> {
+              for (int i = 0; i < files.size(); i++) {
+                if (files.get(i).aliases().stream().anyMatch(sent::contains)) {
+                  had.putIfAbsent(i, true);
+                }
+              }
+              return had;
+            });
   }
 
   private CompletableFuture<NavigableMap<Integer, Boolean>> addDoubtful(
@@ -97,9 +127,9 @@ final class LoadedFiles {
               for (int i = 0; i < files.size(); i++) {
                 SourceFile file = files.get(i);
                 if (!had.containsKey(i)) {
-                  file.byContent().ifPresent(sought::add);
-                  // Samples come in a second question, which lacks the loaded files.
-                  if (file.sample().isEmpty() && !accounted.contains(file.version())) {
+                  file.aliases().forEach(alias -> sought.add(SourceFile.alias(alias)));
+                  // Aliases come in a second question, which lacks the loaded files.
+                  if (file.aliases().isEmpty() && !accounted.contains(file.version())) {
                     EarlierLoads.underAnyPath(file).ifPresent(sought::add);
                   }
                   indexes.addAll(Collections.nCopies(sought.size() - indexes.size(), i));
@@ -133,20 +163,25 @@ final class LoadedFiles {
             (once
                     ? stored.find(record, files).thenCompose(had -> refuse(plan, planned, had))
                     : Futures.done())
-                .thenCompose(
-                    _ -> clears ? stored.clear(record.next()) : completedFuture(record.next()))
-                .thenCompose(next -> stored.add(next, planned.recorded(plan.request())))
+                .thenCompose(_ -> stored.add(record.next(), planned.recorded(plan.request())))
                 .thenCompose(
                     next ->
                         stored.put(next).thenApply(to -> Optional.of(new RecordSwap(from, to))));
     return tables
         .read(plan.request().tableName())
         .thenCompose(
-            head ->
-                // The commit of an import that has been closed meanwhile changes nothing.
-                open.mark().equals(head.marks().get(plan.id()))
-                    ? withRecord(head, use)
-                    : completedFuture(Optional.empty()));
+            head -> {
+              // The commit of an import that has been closed meanwhile changes nothing.
+              if (!open.mark().equals(head.marks().get(plan.id()))) {
+                return completedFuture(Optional.empty());
+              }
+              return clears
+                  ? use.apply(
+                      head.imported(),
+                      new FileRecords(loop, storage, open.mark().table()),
+                      FileRecords.emptyAt(head.imported()))
+                  : withRecord(head, use);
+            });
   }
 
   /** Deletes the table's earlier records, and those of commits that lost. */
@@ -155,7 +190,7 @@ final class LoadedFiles {
         .read(name)
         .thenCompose(
             head ->
-                head.imported().loadedFiles() == null
+                head.imported().loadedFiles() == null || head.imported().rolledBack()
                     ? Futures.done()
                     : withRecord(
                         head,
@@ -173,8 +208,9 @@ final class LoadedFiles {
     TableRef table = requireNonNull(head.table()).ref();
     String key = head.imported().loadedFiles();
     FileRecords stored = new FileRecords(loop, storage, table.uuid());
-    return (key == null ? earlier.record(head, table.uuid(), stored) : stored.read(key))
-        .thenApply(record -> head.imported().rolledBack() ? record.restored() : record)
+    return (key == null || head.imported().rolledBack()
+            ? earlier.record(head, table.uuid(), stored)
+            : stored.read(key))
         .thenCompose(record -> use.apply(head.imported(), stored, record))
         .exceptionallyCompose(
             error ->
@@ -204,13 +240,19 @@ final class LoadedFiles {
     NavigableSet<Integer> files = planned.realFiles(had.navigableKeySet());
     return planned
         .firstNames(files)
-        .thenCompose(names -> failedFuture(alreadyHad(plan, files.size(), names)));
+        .thenCompose(
+            names ->
+                failedFuture(
+                    alreadyHad(plan, files.size(), names, planned.isAlias(had.firstKey()))));
   }
 
-  private static FirthException alreadyHad(Plan plan, int files, List<String> names) {
+  private static FirthException alreadyHad(
+      Plan plan, int files, List<String> names, boolean byAlias) {
     String what =
         files == 0
-            ? "an import with the same inputs or fingerprint"
+            ? byAlias
+                ? "one of its files, by another path"
+                : "an import with the same inputs or fingerprint"
             : "%d of its files: %s"
                 .formatted(files, String.join(", ", names.stream().limit(FILES_NAMED).toList()));
     return ImportRules.conflict(

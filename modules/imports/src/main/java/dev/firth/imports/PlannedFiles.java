@@ -18,11 +18,12 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a plan loads: its files, by name and then by content, and then its fingerprint. With
- * neither, its inputs count as a file. Only one page's names are held at a time.
+ * What a plan loads: its files, by name and then by alias, and then its fingerprint. With neither,
+ * its inputs count as a file. Only one page's names are held at a time.
  */
 final class PlannedFiles {
   /** These begin the names that stand for a whole plan, which no file's name does. */
@@ -35,23 +36,22 @@ final class PlannedFiles {
   private final @Nullable PinnedInputs inputs;
   private final NavigableMap<Integer, Integer> pageByFirstFile = new TreeMap<>();
   private HashedFiles named = HashedFiles.NONE;
-  private HashedFiles byContent = HashedFiles.NONE;
+  private HashedFiles aliases = HashedFiles.NONE;
 
   /** These are recorded, but refuse no commit, since files with other rows can share them. */
   private HashedFiles shared = HashedFiles.NONE;
 
-  private record Page(HashedFiles named, HashedFiles byContent, HashedFiles shared) {
+  private record Page(HashedFiles named, HashedFiles aliases, HashedFiles shared) {
     static Page of(List<SourceFile> files) {
-      Set<SourceFile> seen = new HashSet<>();
+      Set<String> seen = new HashSet<>();
       return new Page(
           HashedFiles.of(files),
-          HashedFiles.of(
-              files.stream().flatMap(f -> f.byContent().stream()).filter(seen::add).toList()),
-          HashedFiles.of(
-              files.stream()
-                  .flatMap(f -> f.underAnyFolders().stream())
-                  .filter(seen::add)
-                  .toList()));
+          hash(files.stream().flatMap(file -> file.aliases().stream()).filter(seen::add)),
+          hash(files.stream().flatMap(file -> file.sharedAliases().stream()).filter(seen::add)));
+    }
+
+    private static HashedFiles hash(Stream<String> aliases) {
+      return HashedFiles.of(aliases.map(SourceFile::alias).toList());
     }
   }
 
@@ -88,16 +88,20 @@ final class PlannedFiles {
 
   HashedFiles all(PlanRequest request) {
     if (request.fingerprint() instanceof String fingerprint) {
-      return named.followedBy(byContent).followedBy(whole(FINGERPRINT, fingerprint));
+      return named.followedBy(aliases).followedBy(whole(FINGERPRINT, fingerprint));
     }
     return named.isEmpty() && inputs != null
         ? whole(INPUTS, List.of(inputs.digest(), request.options()))
-        : named.followedBy(byContent);
+        : named.followedBy(aliases);
   }
 
   /** Those of the indexes into {@link #all} that are of real files. */
   NavigableSet<Integer> realFiles(NavigableSet<Integer> indexes) {
     return indexes.headSet(named.size(), false);
+  }
+
+  boolean isAlias(int index) {
+    return index >= named.size() && index < named.size() + aliases.size();
   }
 
   /** The names of the first of these real files, and of the others in its page. */
@@ -126,7 +130,7 @@ final class PlannedFiles {
             more -> {
               pageByFirstFile.put(named.size(), page);
               named = named.followedBy(more.named());
-              byContent = byContent.followedBy(more.byContent());
+              aliases = aliases.followedBy(more.aliases());
               shared = shared.followedBy(more.shared());
             });
   }

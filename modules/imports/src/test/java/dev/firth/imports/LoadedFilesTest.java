@@ -13,6 +13,7 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.iceberg.SchemaParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,34 +174,27 @@ class LoadedFilesTest {
     assertThat(upgraded.ask("POST old/commit").path("state").asText()).isEqualTo("committed");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A file stays in the record when its import is rolled back",
-      withExceptions = AssertionError.class)
-  void aFileWhoseRowsWereRolledBackIsNewAgain() {
-    jobs.create("");
-    jobs.load("monday", "'inputs': ['/a']", "mon");
-    JsonNode good = node.table("GET").at("/metadata/current-snapshot-id");
-    jobs.load("tuesday", "'inputs': ['/b']", "tue");
-    String rollback =
-        "{'requirements': [], 'updates': [{'action': 'set-snapshot-ref', 'ref-name': 'main', 'type': 'branch', 'snapshot-id': %s}]}";
+  @ParameterizedTest
+  @ValueSource(ints = {1, SentFiles.MOST_AT_ONCE})
+  void aFileThatWasSentAsWritesIsKnownByItsAlias(int sent) {
+    jobs.create(STREAMS);
+    List<String> aliases = IntStream.range(0, sent).mapToObj(Integer::toString).toList();
+    node.ask("POST fleet.history/sent-files", Map.of("aliases", aliases));
 
-    node.catalog("POST", "/fleet/tables/history", json(rollback.formatted(good)));
-
-    assertThat(jobs.rows()).isOne();
-    assertThat(ask("'/a', '/b'").path("loaded")).hasToString("[0]");
+    String files = "{'uri': '/a', 'aliases': ['x']}, {'uri': '/b', 'aliases': ['0']}";
+    assertThat(ask(files).path("changed")).hasToString("[1]");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An object on a store is known only by its URI",
-      withExceptions = AssertionError.class)
-  void anObjectThatWasMovedIsNotNew() {
-    String object = "{'uri': 's3://lake/%s/a', 'size': 9, 'modified_ms': 1, 'etag': 'e'}";
+  void anAliasThatArrivesAfterThePlanRefusesTheCommitUnlessItIsShared() {
+    String inputs = "'inputs': [{'uri': '/%s/a', '%s': ['x']}]";
     jobs.create("");
-    jobs.load("monday", "'inputs': [" + object.formatted("landing") + "]", "mon");
+    jobs.prepare("moved", inputs.formatted("day=2", "aliases"), "tue");
+    jobs.load("first", inputs.formatted("day=1", "shared_aliases"), "mon");
 
-    assertThat(ask(object.formatted("done")).path("loaded")).hasToString("[0]");
+    refused(() -> node.ask("POST moved/commit"), "by another path");
+    jobs.load("twin", inputs.formatted("day=3", "shared_aliases"), "wed");
+    assertThat(jobs.rows()).isEqualTo(2);
   }
 
   @Test

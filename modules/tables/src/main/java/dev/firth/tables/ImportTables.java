@@ -3,8 +3,10 @@ package dev.firth.tables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.firth.tables.head.Metadata;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestLayout;
+import dev.firth.tables.rules.Undone;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
@@ -126,28 +128,38 @@ public interface ImportTables {
    *
    * @param count how many have committed, apart from those of releases up to 0.3.0
    * @param loadedFiles the key of the record of their files; null until one has named any
-   * @param rolledBack whether the table has been rolled back since that record was made
+   * @param rolledBack whether the table has been rolled back or forward since that record was made
+   * @param undone the versions whose imports no longer count; releases up to 0.4.0 noted none
    */
   record Imported(
       long count,
       @Nullable String loadedFiles,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean rolledBack) {
-    public static final Imported NONE = new Imported(0, null, false);
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean rolledBack,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Undone> undone) {
+    public static final Imported NONE = new Imported(0, null, false, List.of());
+
+    public Imported {
+      undone = Objects.requireNonNullElse(undone, List.of());
+    }
 
     /** Whether a check of files against the other would have had the same result. */
     public boolean hasRecordOf(Imported other) {
-      return Objects.equals(loadedFiles, other.loadedFiles) && rolledBack == other.rolledBack;
+      return Objects.equals(loadedFiles, other.loadedFiles)
+          && rolledBack == other.rolledBack
+          && undone.equals(other.undone);
     }
 
     /** After one more import, which may have stored a record. */
     public Imported next(@Nullable RecordSwap swap) {
       return swap == null
-          ? new Imported(count + 1, loadedFiles, rolledBack)
-          : new Imported(count + 1, swap.to(), false);
+          ? new Imported(count + 1, loadedFiles, rolledBack, undone)
+          : new Imported(count + 1, swap.to(), false, undone);
     }
 
-    public Imported afterRollback() {
-      return new Imported(count, loadedFiles, loadedFiles != null);
+    /** After an engine's commit. */
+    public Imported after(Metadata before, Metadata after) {
+      List<Undone> now = Undone.after(undone, before, after);
+      return now.equals(undone) ? this : new Imported(count, loadedFiles, loadedFiles != null, now);
     }
   }
 

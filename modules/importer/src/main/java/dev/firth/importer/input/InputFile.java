@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param etag of an object. Its time does not tell versions apart: S3 gives that in seconds, and
  *     dates an upload in parts by its start. Null on a disk, and in the plans of earlier releases.
  * @param resolved the path that links lead to, if it is another. A table remembers the file by it.
- * @param sample a digest of some of its bytes, by which a table knows it after a move on a disk
+ * @param aliases digests by which a table knows it under another path
+ * @param sharedAliases digests that the table is to remember too, though it may have had them
  * @param links the other paths by which the search found it. They are no part of a plan.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -25,27 +26,30 @@ public record InputFile(
     long modifiedMs,
     @Nullable String etag,
     @Nullable String resolved,
-    @Nullable String sample,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> aliases,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> sharedAliases,
     @JsonIgnore List<InputFile> links) {
   public InputFile {
+    aliases = requireNonNullElse(aliases, List.of());
+    sharedAliases = requireNonNullElse(sharedAliases, List.of());
     links = requireNonNullElse(links, List.of());
   }
 
   public InputFile(String uri, long size, long modifiedMs, @Nullable String etag) {
-    this(uri, size, modifiedMs, etag, null, null, List.of());
+    this(uri, size, modifiedMs, etag, null, List.of(), List.of(), List.of());
   }
 
   public InputFile withResolved(@Nullable String path) {
     return new InputFile(
-        uri, size, modifiedMs, etag, uri.equals(path) ? null : path, sample, links);
+        uri, size, modifiedMs, etag, uri.equals(path) ? null : path, aliases, sharedAliases, links);
   }
 
-  public InputFile withSample(String digest) {
-    return new InputFile(uri, size, modifiedMs, etag, resolved, digest, links);
+  public InputFile withAliases(List<String> own, List<String> shared) {
+    return new InputFile(uri, size, modifiedMs, etag, resolved, own, shared, links);
   }
 
   InputFile withLinks(List<InputFile> others) {
-    return new InputFile(uri, size, modifiedMs, etag, resolved, sample, others);
+    return new InputFile(uri, size, modifiedMs, etag, resolved, aliases, sharedAliases, others);
   }
 
   /** This path and its links, each by itself. */

@@ -9,6 +9,7 @@ import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
+import dev.firth.tables.ImportTables.Imported;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Waves;
 import io.netty.buffer.Unpooled;
@@ -36,9 +37,6 @@ public final class FileRecords {
   private static final int MERGED_FILES = 1 << 19;
 
   private static final int BLOCKS_AT_ONCE = 128;
-
-  /** The record of what releases up to 0.3.0 loaded, which counts while the head names none. */
-  private static final String EARLIER = "0-committed.json";
 
   private record Place(Run run, int block, List<Search.Sought> candidates) {}
 
@@ -75,7 +73,7 @@ public final class FileRecords {
         .thenCompose(
             present ->
                 Waves.each(
-                    record.all().stream()
+                    record.runs().stream()
                         .filter(run -> !present.contains(folder + run.name()))
                         .toList(),
                     1,
@@ -94,9 +92,16 @@ public final class FileRecords {
     return storage.put(key, Json.write(record)).thenApply(_ -> key);
   }
 
-  public CompletableFuture<Optional<FileRecord>> findEarlier() {
+  /** A record without files, of the generation that counts for a head. */
+  public static FileRecord emptyAt(Imported head) {
+    long named = head.loadedFiles() instanceof String key ? generation(key) : 0;
+    return FileRecord.empty(head.rolledBack() ? named + 1 : named);
+  }
+
+  /** The record that was built for a head which names none, or one from before a rollback. */
+  public CompletableFuture<Optional<FileRecord>> findRebuilt(Imported head) {
     return storage
-        .get(folder + EARLIER)
+        .get(rebuiltKey(head))
         .thenCompose(
             blob ->
                 blob.isEmpty()
@@ -104,8 +109,8 @@ public final class FileRecords {
                     : parse(blob.get()).thenApply(Optional::of));
   }
 
-  public CompletableFuture<Void> putEarlier(FileRecord record) {
-    return storage.put(folder + EARLIER, Json.write(record));
+  public CompletableFuture<Void> putRebuilt(Imported head, FileRecord record) {
+    return storage.put(rebuiltKey(head), Json.write(record));
   }
 
   /** For each of the files that the record has, by its index, whether its version differs. */
@@ -141,33 +146,22 @@ public final class FileRecords {
   public CompletableFuture<FileRecord> add(FileRecord record, HashedFiles files) {
     return files.isEmpty()
         ? completedFuture(record)
-        : append(record, record.runs(), files)
-            .thenApply(runs -> record.with(runs, record.replaced()));
-  }
-
-  /** The record of a table whose rows have all been replaced. */
-  public CompletableFuture<FileRecord> clear(FileRecord record) {
-    return append(record, record.all(), HashedFiles.NONE)
-        .thenApply(runs -> record.with(List.of(), runs));
+        : append(record, files).thenApply(record::with);
   }
 
   /**
    * A new run takes in the latest ones while they are no more than twice its size, so that small
-   * imports leave few runs. Without files, the last run is the new one.
+   * imports leave few runs.
    */
-  private CompletableFuture<List<Run>> append(
-      FileRecord record, List<Run> runs, HashedFiles files) {
-    List<Run> kept = new ArrayList<>(runs);
+  private CompletableFuture<List<Run>> append(FileRecord record, HashedFiles files) {
+    List<Run> kept = new ArrayList<>(record.runs());
     List<Run> merged = new ArrayList<>();
     int size = files.size();
     while (!kept.isEmpty()
-        && (size == 0 || kept.getLast().files() <= 2 * size)
+        && kept.getLast().files() <= 2 * size
         && kept.getLast().files() + size <= MERGED_FILES) {
       size += kept.getLast().files();
       merged.addFirst(kept.removeLast());
-    }
-    if (files.isEmpty() && merged.size() < 2) {
-      return completedFuture(runs);
     }
     String name = name(record, ".run");
     return Waves.flatMap(merged, Waves.RECORDS, run -> blocks(folder, run))
@@ -183,7 +177,7 @@ public final class FileRecords {
   /** Deletes what neither this record, which a head has named, nor any later one can need. */
   public CompletableFuture<Void> collect(String key, FileRecord record) {
     Set<String> needed = new HashSet<>(Set.of(key));
-    record.all().forEach(run -> needed.add(folder + run.name()));
+    record.runs().forEach(run -> needed.add(folder + run.name()));
     return Waves.flatMap(
             key.startsWith(oldFolder) ? List.of(folder) : List.of(folder, oldFolder),
             Waves.RECORDS,
@@ -196,6 +190,12 @@ public final class FileRecords {
                         .filter(
                             one -> !needed.contains(one) && generation(one) <= record.generation())
                         .toList()));
+  }
+
+  private String rebuiltKey(Imported head) {
+    return "%s%d-rebuilt-%s.json"
+        .formatted(
+            folder, emptyAt(head).generation(), UUID.nameUUIDFromBytes(Json.write(head.undone())));
   }
 
   private String name(FileRecord record, String kind) {

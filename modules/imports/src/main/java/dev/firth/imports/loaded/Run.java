@@ -41,7 +41,7 @@ record Run(String name, int files, String first, String last, List<Block> blocks
     }
     return new Encoded(
         new Run(name, length / FileHash.BYTES, first, last, blocks),
-        Arrays.copyOf(entries.array(), length));
+        entries.hasRemaining() ? Arrays.copyOf(entries.array(), length) : entries.array());
   }
 
   int length(int block) {

@@ -20,9 +20,11 @@ import java.util.stream.Stream;
  * A file that an import reads, as its plan names it.
  *
  * @param version tells its contents apart from others under the name; empty if it is not known
- * @param sample a digest of some of its bytes; likewise
+ * @param aliases further names, such as digests. A table that has had one has had the file.
+ * @param sharedAliases further names that a table remembers, but that a new file may also have
  */
-public record SourceFile(String name, String version, String sample) {
+public record SourceFile(
+    String name, String version, List<String> aliases, List<String> sharedAliases) {
   private static final Pattern LOCATION = Pattern.compile("/.+|[a-z][a-z0-9]*://.+");
   private static final Pattern HADOOP_S3 = Pattern.compile("^s3[an]://");
 
@@ -32,25 +34,12 @@ public record SourceFile(String name, String version, String sample) {
   }
 
   public SourceFile(String name, String version) {
-    this(name, version, "");
+    this(name, version, List.of(), List.of());
   }
 
-  /** What stands for it wherever it is moved, if it has a sample. No file has such a name. */
-  public Optional<SourceFile> byContent() {
-    return sample.isEmpty()
-        ? Optional.empty()
-        : Optional.of(new SourceFile("* " + version + " " + sample, ""));
-  }
-
-  /** As {@link #byContent}, but shared with equal files under other folders. */
-  public Optional<SourceFile> underAnyFolders() {
-    return new SourceFile(name, version, contentOf(sample)).byContent();
-  }
-
-  /** The part of a sample that does not depend on the file's folders. */
-  public static String contentOf(String sample) {
-    int slash = sample.indexOf('/');
-    return slash < 0 ? sample : sample.substring(0, slash);
+  /** An alias as it is remembered. No file has such a name. */
+  public static SourceFile alias(String alias) {
+    return new SourceFile("*= " + alias, "");
   }
 
   /** The files that a plan's array of inputs names, each once. It parses one part's at a time. */
@@ -98,7 +87,17 @@ public record SourceFile(String name, String version, String sample) {
     }
     String name = value.path(value.hasNonNull("resolved") ? "resolved" : "uri").textValue();
     return Optional.ofNullable(name)
-        .map(found -> new SourceFile(found, version(value), value.path("sample").asText("")));
+        .map(
+            found ->
+                new SourceFile(
+                    found,
+                    version(value),
+                    aliases(value.path("aliases")),
+                    aliases(value.path("shared_aliases"))));
+  }
+
+  private static List<String> aliases(JsonNode array) {
+    return texts(array).map(JsonNode::asText).toList();
   }
 
   /** An object that is uploaded again with the same bytes has a new time, but the same ETag. */

@@ -424,8 +424,8 @@ final class TableDraft {
       progress =
           Progress.start(StreamRules.buckets(definition.properties()), progress.origin(), nowMs);
     }
+    imported = imported.after(before, after);
     if (rolledBack) {
-      imported = imported.afterRollback();
       erasures.replaceAll((_, mark) -> mark.fenced().withSeal(null));
     }
     if (!after.current().map(Snap::id).equals(before.current().map(Snap::id))) {

@@ -1,0 +1,19 @@
+# `--new-files` skipped a file whose import had been rolled back
+
+**Found by** reading the manual's own limits. After a rollback of Tuesday's import, no later night loaded Tuesday's files, and each exited with 0.
+
+**Cause:** the record of loaded files is made of merged runs, which do not know their imports.
+
+**Fix.** The head notes the ranges of versions that engines' commits have taken off the main branch, and removes those that come back. When they change, the record is built again from the outcomes and plans of the other imports, as it already was for the tables of 0.3.0. That replaced the list of runs which a `--replace` set aside.
+
+| Option | Verdict |
+|---|---|
+| A run that cancels the undone imports' files | It would forget a file that an earlier import had loaded too |
+| Keep each version's record | A table keeps 2,000 versions, and every commit would read all their records to find its garbage |
+| Treat `REPLACE TABLE` as a rollback | It is often made from the table's own rows, and every file would then be loaded twice |
+
+**Cost:** the next night undoes a rollback, unless the bad files are mended or removed. The first question after a rollback reads every outcome in the cluster, and the table's plans. That was not measured at size. If an outcome is lost, the table takes no files until it is restored or replaced.
+
+**Limits:** 0.4.0 noted no ranges, so what it rolled back stays remembered. A move forward into thinned history brings back all the versions that were thinned there, even one that an earlier rollback had undone.
+
+**Test:** `RollbacksTest` compares the record with a model, through seeded loads, replacements and moves in both directions. It does not cover thinned history or cherry-picks.

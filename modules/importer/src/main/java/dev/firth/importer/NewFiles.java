@@ -1,0 +1,140 @@
+package dev.firth.importer;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
+import dev.firth.client.FirthClient;
+import dev.firth.importer.input.InputFile;
+import dev.firth.importer.input.Inputs;
+import dev.firth.importer.schema.NameSpellings;
+import dev.firth.importer.text.FileColumns;
+import dev.firth.importer.text.FileColumns.Folder;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+
+/** Picks the files of a job with {@code --new-files} that its table has not had by any path. */
+record NewFiles(FirthClient client, Inputs inputs, Job job) {
+  private static final int READS_AT_ONCE = 16;
+
+  private record Likeness(List<String> alias, List<String> columns) {}
+
+  private record Stamp(long size, long modifiedMs) {}
+
+  /**
+   * Only files with new names are sampled, so that a night does not read all the earlier ones. Each
+   * is returned with the aliases that the table lacked, so the commit asks the same questions
+   * again.
+   */
+  List<InputFile> among(LoadedInputs had, Consumer<String> notes) throws IOException {
+    Load load = job.load();
+    List<FileSample> named = FileSample.of(had.onlyNew(load.skipChanged(), notes), inputs);
+    List<FileSample> seen = had(named, one -> one.moved(false));
+    Set<FileSample> twins = twins(seen, had.loaded());
+    Function<FileSample, List<String>> moved = one -> one.moved(twins.contains(one));
+    if (!seen.isEmpty()) {
+      ask(seen, moved).onlyNew(load.skipChanged(), notes);
+    }
+    Set<FileSample> known = seen.stream().filter(one -> !twins.contains(one)).collect(toSet());
+    List<FileSample> fresh = named.stream().filter(one -> !known.contains(one)).toList();
+    if (load.allowCopies()) {
+      return fresh.stream().map(one -> one.knownBy(moved.apply(one))).toList();
+    }
+
+    Set<InputFile> copies = ask(fresh, one -> one.copied(true)).changed();
+    requireNoRows(copies);
+    Set<String> rowless = uris(copies);
+    return fresh.stream()
+        .map(
+            one ->
+                one.knownBy(
+                    rowless.contains(one.file().uri())
+                        ? moved.apply(one)
+                        : Stream.concat(moved.apply(one).stream(), one.copied(true).stream())
+                            .toList()))
+        .toList();
+  }
+
+  private LoadedInputs ask(List<FileSample> samples, Function<FileSample, List<String>> aliases) {
+    return new LoadedInputs(
+        client,
+        job.table(),
+        samples.stream()
+            .map(one -> one.file().withAliases(aliases.apply(one), List.of()))
+            .filter(file -> !file.aliases().isEmpty())
+            .toList());
+  }
+
+  private List<FileSample> had(List<FileSample> samples, Function<FileSample, List<String>> aliases) {
+    Set<String> uris = samples.isEmpty() ? Set.of() : uris(ask(samples, aliases).loaded());
+    return samples.stream().filter(one -> uris.contains(one.file().uri())).toList();
+  }
+
+  /**
+   * Of files that have the bytes and the time of a loaded one, those that were not moved. That shows
+   * if the loaded one is still there, under other values of the same columns.
+   */
+  private Set<FileSample> twins(List<FileSample> seen, Set<InputFile> loaded) throws IOException {
+    Set<FileSample> sameFolders = Set.copyOf(had(seen, one -> one.moved(true)));
+    List<FileSample> others = seen.stream().filter(one -> !sameFolders.contains(one)).toList();
+    Set<Stamp> stamps = others.stream().map(one -> stamp(one.file())).collect(toSet());
+    List<InputFile> alike = loaded.stream().filter(file -> stamps.contains(stamp(file))).toList();
+    Set<Likeness> present =
+        Stream.concat(sameFolders.stream(), FileSample.of(alike, inputs).stream())
+            .map(this::likeness)
+            .filter(likeness -> !likeness.columns().isEmpty())
+            .collect(toSet());
+    return others.stream().filter(one -> present.contains(likeness(one))).collect(toSet());
+  }
+
+  private static Set<String> uris(Set<InputFile> files) {
+    return files.stream().map(InputFile::uri).collect(toSet());
+  }
+
+  private static Stamp stamp(InputFile file) {
+    return new Stamp(file.size(), file.modifiedMs());
+  }
+
+  private Likeness likeness(FileSample sample) {
+    FileColumns columns = new FileColumns(sample.file().uri(), job.read(), NameSpellings.learning());
+    return new Likeness(sample.moved(false), columns.folders().stream().map(Folder::name).toList());
+  }
+
+  /**
+   * Nothing tells a copy from a new export of equal rows, so neither is loaded or left out unasked.
+   * Without rows, as on a quiet day, it makes no difference.
+   */
+  private void requireNoRows(Set<InputFile> copies) throws IOException {
+    if (copies.isEmpty()) {
+      return;
+    }
+    Schema schema = SchemaParser.fromJson(client.catalog().schema(job.table()));
+    Readers readers = new Readers(inputs, job.read(), _ -> {});
+    Set<InputFile> filled = ConcurrentHashMap.newKeySet();
+    Parallel.each(
+        List.copyOf(copies),
+        READS_AT_ONCE,
+        file -> {
+          if (readers.hasRows(file, schema)) {
+            filled.add(file);
+          }
+        });
+    if (!filled.isEmpty()) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          "%d file(s) look like copies of files whose rows table %s has had: %s. If they are, move them out of the job's inputs. If their rows are new, give --allow-copies"
+              .formatted(filled.size(), job.table(), LoadedInputs.some(filled)));
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.firth.tables.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.tables.head.Ancestry;
+import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Snap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A range of versions, by their sequence numbers, that rollbacks have taken off the main branch.
+ */
+public record Undone(long first, long last) {
+  public boolean contains(long version) {
+    return first <= version && version <= last;
+  }
+
+  /**
+   * A table's ranges, in order, after an engine's commit. That may also bring versions back, by a
+   * move forward or a cherry-pick. A snapshot without a parent undoes nothing, since it may well
+   * have been made from the table's own rows.
+   */
+  public static List<Undone> after(List<Undone> earlier, Metadata before, Metadata after) {
+    if (before.current().isEmpty() || after.current().isEmpty()) {
+      return earlier;
+    }
+    Snap from = before.current().orElseThrow();
+    Snap to = after.current().orElseThrow();
+    if (from.id() == to.id()) {
+      return earlier;
+    }
+    Ancestry old = new Ancestry(before);
+    Ancestry now = new Ancestry(after);
+    Set<Long> wasOnMain = old.withAncestors(List.of(from.id()));
+    Set<Long> isOnMain = now.withAncestors(List.of(to.id()));
+    List<Snap> arrived = only(isOnMain, wasOnMain, now);
+    Snap fork =
+        arrived.isEmpty()
+            ? to
+            : Optional.ofNullable(now.get(arrived.getFirst().parent())).orElse(arrived.getFirst());
+
+    List<Undone> ranges = plus(earlier, fork.sequence() + 1, from.sequence());
+    for (Snap left : only(wasOnMain, isOnMain, old)) {
+      if (left.sequence() > fork.sequence() && picked(left, old).orElse(null) instanceof Long one) {
+        ranges = plus(ranges, one, one);
+      }
+    }
+    for (Snap snap : arrived) {
+      ranges = minus(ranges, firstVersionIn(snap, now, ranges), snap.sequence());
+      if (picked(snap, old).orElse(null) instanceof Long one) {
+        ranges = minus(ranges, one, one);
+      }
+    }
+    return ranges;
+  }
+
+  /** A snapshot also brings the versions before it that have been thinned out or have expired. */
+  private static long firstVersionIn(Snap snap, Ancestry ancestry, List<Undone> ranges) {
+    if (ancestry.get(snap.parent()) instanceof Snap parent) {
+      return snap.synthetic() || parent.synthetic() ? parent.sequence() + 1 : snap.sequence();
+    }
+    return ranges.stream()
+        .filter(range -> range.contains(snap.sequence()))
+        .mapToLong(Undone::first)
+        .findFirst()
+        .orElse(snap.sequence());
+  }
+
+  private static Optional<Long> picked(Snap snap, Ancestry ancestry) {
+    return Writers.source(snap).map(ancestry::get).map(Snap::sequence);
+  }
+
+  /** Oldest first. */
+  private static List<Snap> only(Set<Long> among, Set<Long> others, Ancestry ancestry) {
+    return among.stream()
+        .filter(id -> !others.contains(id))
+        .map(id -> requireNonNull(ancestry.get(id)))
+        .sorted(Comparator.comparingLong(Snap::sequence))
+        .toList();
+  }
+
+  private static List<Undone> plus(List<Undone> ranges, long first, long last) {
+    if (first > last) {
+      return ranges;
+    }
+    Undone added = new Undone(first, last);
+    List<Undone> all = new ArrayList<>();
+    for (Undone range : ranges) {
+      if (range.last + 1 < first || range.first > last + 1) {
+        all.add(range);
+      } else {
+        added = new Undone(Math.min(added.first, range.first), Math.max(added.last, range.last));
+      }
+    }
+    all.add(added);
+    return all.stream().sorted(Comparator.comparingLong(Undone::first)).toList();
+  }
+
+  private static List<Undone> minus(List<Undone> ranges, long first, long last) {
+    return first > last
+        ? ranges
+        : ranges.stream()
+            .flatMap(
+                range ->
+                    Stream.of(
+                        new Undone(range.first, Math.min(range.last, first - 1)),
+                        new Undone(Math.max(range.first, last + 1), range.last)))
+            .filter(range -> range.first <= range.last)
+            .toList();
+  }
+}
