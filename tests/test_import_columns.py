@@ -183,13 +183,11 @@ def test_python_loses_no_index(cluster: DevCluster, table: str) -> None:
     assert read == [{"k": "a", "n": 5}] * 4 + [{"k": "b", "n": 7}] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=pa.ArrowInvalid, reason="Only added columns are checked")
 def test_an_import_makes_no_table_that_pyiceberg_cannot_read(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
     save(tmp_path / "a.csv", "n,__filename\n1,a\n")
     done = cluster.firth("import", table, str(tmp_path), check=False)
-    if done.returncode:
-        assert "__filename" in done.stderr
-    else:
-        assert cluster.read(table, 1).num_rows == 1
+    assert "'__filename'" in done.stderr
+    cluster.firth("import", table, str(tmp_path), "--skip-column=__filename")
+    assert cluster.read(table, 1).num_rows == 1

@@ -13,6 +13,8 @@
 
 Asking about boxes only where all cells have the same length was rejected, since lists of IDs vary in length. One group in ten of real numbers starts with a zero, so a column with 50 such groups is asked about once in 200 times.
 
+The test of this fix found that one stray `0.5` still made a column of boxes numbers. Only a cell that has a comma itself now settles what commas mean, as `aStrayFractionTurnsNoListIntoANumber` shows.
+
 Three leads were left as they are. A quoted `"NA"` is null under `--null-text NA`, and quoted `"1.10"` is a number, since many writers quote every cell. The folder `n=NULL` keeps its text, which changes no value.
 
 **Cost:** a short file of numbers such as `1,234,567` needs `--decimal-mark point` when it makes a table. A table made with `--nanos long` needs that option for later Parquet files too, and so does a `--schema` that gives such times a long. An earlier reproduction that relied on the schema alone now passes only with the option.

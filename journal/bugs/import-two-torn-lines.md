@@ -15,4 +15,15 @@
 
 **Test:** `DamagedRowsTest.twoTearsThatLeaveValidCsvDoNotSwallowTheRowsBetween`.
 
-**Open:** if the second tear follows a quote that starts its line, the cell ends with a line end. So do many sound cells, and a refusal would stop ordinary exports. `aTearAfterTheQuoteThatStartsALineIsNoticed` is expected to fail. A third, short line between the tears also hides them.
+## Tears that the first fix missed
+
+The rows were still swallowed if a short line lay among them, or if the second tear followed a quote that starts its line.
+
+**Fix.** A cell that ends with a delimiter or a line end also stops the import if one of its lines fits the table: it has exactly a row's cells, with numbers and times where the columns have them.
+Dropping the condition on short lines was rejected, since any letter that ends in "Thanks," would stop a file of two columns.
+
+**Cost:** a sound file whose last cell holds CSV of its own shape needs `--quoting csv`. One test of splitting had such a file.
+
+**Tests:** `noTwoTearsSwallowARowThatFitsItsColumns`, and `proseThatEndsLikeATearIsOneCell` for the other side.
+
+**No fix** is possible where nothing between the tears fits typed columns. `2,"to`, a line end and `"` are byte for byte what every writer makes of a note that ends with a line end, so a reader must load both or refuse both. `aTearAfterTheQuoteThatStartsALineIsNoticed` is expected to fail. `--expect-rows` catches it.

@@ -10,4 +10,6 @@
 
 **Test:** `ConversionTest.noPartOfALineWithAStrayBracePassesForAGoodRow` puts a brace at each place outside the strings. It fails on 0.4.0.
 
-**Still open:** the test of this fix found that a stray `}{` lets the start of its line pass as a good row, in 2 of 900 damaged bodies. No test shows it.
+**A stray `}{`** still let the start of its line pass, in 2 of the 900 damaged bodies of the test of this fix. What follows a row must now start as an object does, with a name or a closing brace. An import with `--max-bad-rows` had the whole bug, and has the same rule.
+Braces that leave two valid objects cannot be told from two rows.
+`aStrayPairOfBracesMakesItsLineOneBadRow` and `DamagedRowsTest.strayBracesLetNoPartOfARowPass` show both.

@@ -1,7 +1,5 @@
 package dev.firth.importer;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
 import dev.firth.client.FirthClient;
@@ -14,12 +12,10 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -76,14 +72,15 @@ record NewFiles(FirthClient client, Inputs inputs, Job job) {
             .toList());
   }
 
-  private List<FileSample> had(List<FileSample> samples, Function<FileSample, List<String>> aliases) {
+  private List<FileSample> had(
+      List<FileSample> samples, Function<FileSample, List<String>> aliases) {
     Set<String> uris = samples.isEmpty() ? Set.of() : uris(ask(samples, aliases).loaded());
     return samples.stream().filter(one -> uris.contains(one.file().uri())).toList();
   }
 
   /**
-   * Of files that have the bytes and the time of a loaded one, those that were not moved. That shows
-   * if the loaded one is still there, under other values of the same columns.
+   * Of files that have the bytes and the time of a loaded one, those that were not moved. That
+   * shows if the loaded one is still there, under other values of the same columns.
    */
   private Set<FileSample> twins(List<FileSample> seen, Set<InputFile> loaded) throws IOException {
     Set<FileSample> sameFolders = Set.copyOf(had(seen, one -> one.moved(true)));
@@ -107,7 +104,8 @@ record NewFiles(FirthClient client, Inputs inputs, Job job) {
   }
 
   private Likeness likeness(FileSample sample) {
-    FileColumns columns = new FileColumns(sample.file().uri(), job.read(), NameSpellings.learning());
+    FileColumns columns =
+        new FileColumns(sample.file().uri(), job.read(), NameSpellings.learning());
     return new Likeness(sample.moved(false), columns.folders().stream().map(Folder::name).toList());
   }
 

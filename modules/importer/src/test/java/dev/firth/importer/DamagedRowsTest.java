@@ -88,6 +88,33 @@ class DamagedRowsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"3,d,ok\n\"", "3,d,ok\n3\n4,e,\"", "3\n3,d,ok\n4,\"", "3\n3,d,ok\n\""})
+  void noTwoTearsSwallowARowThatFitsItsColumns(String lines) {
+    for (String end : List.of("\n", "\r\n")) {
+      String text = "id,place,note\n1,a,b\n2,c,\"to\n" + lines + "\n5,f,g\n";
+      assertThatThrownBy(
+              () -> sample(text.replace("\n", end)).rows("id long, place string, note string"))
+          .hasMessageContainingAll("line 3", "--quoting csv");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Hello\nyes, please\n", "Hi\nwell, no\nand\nthanks,"})
+  void proseThatEndsLikeATearIsOneCell(String prose) throws IOException {
+    Sample letter = sample("id,note\n1,a\n2,\"" + prose + "\"\n3,b\n");
+    assertThat(letter.sorted("id long, note string", Long.MAX_VALUE, 1).bad()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"},\"km\":7}", "}{,\"km\":7}", "}{3}", "}3}"})
+  void strayBracesLetNoPartOfARowPass(String rest) throws IOException {
+    Sample.Sorted sorted = sorted("{\"id\":1}\n{\"id\":2" + rest + "\n");
+
+    assertThat(sorted.good()).isEqualTo(ByteBuffer.wrap(sample("id\n1").rows(COLUMNS)));
+    assertThat(sorted.bad()).singleElement().asString().endsWith("{\"id\":2" + rest);
+  }
+
   @Test
   @ExpectedToFail(
       value = "The same bytes are one cell that ends with a line end, which is common",

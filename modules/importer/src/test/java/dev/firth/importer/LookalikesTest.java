@@ -21,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A type is inferred only if no value would change were it the wrong one. */
 class LookalikesTest {
@@ -54,15 +53,15 @@ class LookalikesTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '@',
-      value = {"1,234,567|12,050 @ long", "1,234,567|1,234.5 @ double", "1,234|0.5 @ double"})
+      value = {"1,234,567|12,050 @ long", "1,234,567|1,234.5 @ double"})
   void oneValueThatIsNoListSettlesItsColumn(String values, String type) throws IOException {
     assertThat(text(column(values)).inferred()).endsWith("v " + type);
   }
 
-  @Test
-  @ExpectedToFail("Any cell with a fraction settles its column, though it has no comma")
-  void aStrayFractionTurnsNoListIntoANumber() {
-    assertThatThrownBy(() -> text(column("120,340,560,780|64,128,256,512|0.5")).inferred())
+  @ParameterizedTest
+  @ValueSource(strings = {"120,340,560,780|64,128,256,512|0.5", "1,234|0.5"})
+  void aStrayFractionTurnsNoListIntoANumber(String values) {
+    assertThatThrownBy(() -> text(column(values)).inferred())
         .hasMessageContaining("--decimal-mark point");
   }
 

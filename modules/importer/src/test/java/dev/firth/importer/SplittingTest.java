@@ -43,8 +43,9 @@ class SplittingTest {
 
   @Test
   void aCutThatLandsInACellFullOfRowsIsFoundOut() throws IOException {
-    Sample sample =
-        sample("n,note\n", 40, n -> n + ",\"" + "1,looks like a row\n".repeat(4_000) + "\"\n");
+    String row = "7,\"" + "1,looks like a row\n".repeat(4_000) + "\"\n";
+    byte[] text = ("n,note\n" + row.repeat(40)).getBytes(UTF_8);
+    Sample sample = new Sample(folder, text, ReadOptions.NONE.with("quoting", "CSV"));
 
     assertThat(sample.rows(COLUMNS)).isNotEmpty();
     assertThatThrownBy(() -> sample.rows(COLUMNS, PIECE_BYTES)).hasMessageContaining("--no-split");

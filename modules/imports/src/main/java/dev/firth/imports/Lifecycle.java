@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.imports.loaded.SourceFile;
+import dev.firth.rows.EngineColumns;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,6 +198,9 @@ final class Lifecycle {
           ErrorCode.NOT_FOUND,
           "There is no table %s. Give a schema to create it".formatted(head.name()));
     }
+    if (create != null) {
+      requireReadable(create);
+    }
     PartitionSpec spec = create == null ? requireNonNull(head.table()).spec() : create.spec();
     boolean byPartition = plan.request().replace() == PlanRequest.Replace.PARTITIONS;
     if (byPartition && spec.isUnpartitioned()) {
@@ -212,6 +217,17 @@ final class Lifecycle {
             _ ->
                 records.createPlan(
                     byPartition && create == null ? plan.replacingPartitionsOf(spec) : plan));
+  }
+
+  private static void requireReadable(ImportTables.NewTable table) {
+    for (Types.NestedField column : table.schema().columns()) {
+      if (EngineColumns.has(column.name())) {
+        throw new FirthException(
+            ErrorCode.INVALID,
+            "Engines reserve the name of column '%s', and could not read the table. Leave it out (firth import --skip-column). Or create the table first, and rename the column after the import"
+                .formatted(column.name()));
+      }
+    }
   }
 
   private CompletableFuture<Void> requireNamespace(TableName name) {

@@ -125,11 +125,23 @@ public final class JsonRows {
 
   /** A stray brace ends an object early, and leaves the rest of it on the line. */
   private boolean isFollowedByScraps(int rowEnd) {
-    int at = rowEnd;
+    int at = afterSpaces(rowEnd);
+    return at < body.length && body[at] != '\n' && !startsObject(at);
+  }
+
+  /** It may be torn, or go on in the next line. */
+  private boolean startsObject(int from) {
+    int at = afterSpaces(from + 1);
+    return body[from] == '{' && (at == body.length || "\"}\n".indexOf(body[at]) >= 0);
+  }
+
+  /** It stays within the line. */
+  private int afterSpaces(int from) {
+    int at = from;
     while (at < body.length && body[at] != '\n' && JsonRow.isSpace(body[at])) {
       at++;
     }
-    return at < body.length && body[at] != '\n' && body[at] != '{';
+    return at;
   }
 
   /** Returns the line's end. */

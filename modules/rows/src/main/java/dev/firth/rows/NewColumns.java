@@ -14,7 +14,6 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
@@ -33,10 +32,6 @@ final class NewColumns implements UnknownFields {
           WriteRules.RESCUED_COLUMN,
           WriteRules.BAD_ROW_COLUMN,
           WriteRules.BAD_REASON_COLUMN);
-
-  /** Arrow's datasets, which PyIceberg reads with, add these to every table. */
-  private static final Set<String> ARROW_COLUMNS =
-      Set.of("__filename", "__fragment_index", "__batch_index", "__last_in_fragment");
 
   /** A whole type, or else the fields of a struct, or a list's {@link #ELEMENT}. */
   private static final class Shape {
@@ -143,9 +138,7 @@ final class NewColumns implements UnknownFields {
     String lower = name.toLowerCase(Locale.ROOT);
     return !isFree(name, RESERVED)
         || (struct.id == Field.ROW_ID
-            && (MetadataColumns.isMetadataColumn(lower)
-                || ARROW_COLUMNS.contains(name)
-                || (takesKafka && KafkaColumns.ALL.contains(lower))));
+            && (EngineColumns.has(name) || (takesKafka && KafkaColumns.ALL.contains(lower))));
   }
 
   /** Spark cannot read a table with two names that differ only in case. */

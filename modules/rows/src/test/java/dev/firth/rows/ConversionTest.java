@@ -201,6 +201,15 @@ class ConversionTest {
         && !JsonRow.isSpace(line[line.length - 1]);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"}{,'speed':1.5}", "}{2}", "} { ,'speed':1.5}"})
+  void aStrayPairOfBracesMakesItsLineOneBadRow(String rest) {
+    String line = "{'key':'a','seq':1" + rest;
+    assertThat(read(RESCUING, line + "\n"))
+        .map(row -> row.getField("_bad_row"))
+        .containsExactly(ByteBuffer.wrap(bytes(line)));
+  }
+
   @Test
   void noPartOfALineWithAStrayBracePassesForAGoodRow() {
     String good = "{'key':'a','seq':1,'stops':[{'name':'n'}],'speed':1.5}";

@@ -126,7 +126,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     this.width = Math.max(skipped.length(), Arrays.stream(used).max().orElse(-1) + 1);
     this.mayLackQuoting = syntax.mayLackQuoting();
     this.mayBeTorn = syntax.quoting() == null && width > 1;
-    this.joinedLines = new JoinedLines(syntax.delimiter(), width);
+    this.joinedLines = new JoinedLines(syntax.delimiter(), width, columns);
     this.parser = new RowParser(row, values);
     parser.screenWith(Lossless.screen(inferred));
     this.starts = new int[width + 1];
@@ -173,7 +173,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
 
   /** Whether the quote after this text could be the last character of a torn line. */
   boolean mayEndAtTear(IntUnaryOperator charAt, int from, int to) {
-    return mayBeTorn && joinedLines.endsWithDelimiter(charAt, from, to);
+    return mayBeTorn && joinedLines.mayEndAtTear(charAt, from, to);
   }
 
   char mark() {

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
@@ -38,6 +39,10 @@ final class JsonDialect implements Dialect {
   private static final JsonFactory JSON =
       new Utf8JsonParser.Factory(
           RowParser.JSON.rebuild().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build());
+
+  /** What may follow a whole row: the zero bytes of a power cut, and a row that may be torn. */
+  private static final Pattern NEXT_ROW =
+      Pattern.compile("[\\s\\x00]*+($|\\{\\s*+($|[\"{}\\x00]))");
 
   private interface RowAction {
     void accept(JsonParser atRow) throws IOException;
@@ -173,6 +178,10 @@ final class JsonDialect implements Dialect {
           });
     } catch (BadLine bad) {
       torn = new BadLine(number, bad.problem());
+      // A stray brace ends an object early, and leaves the rest of it on the line.
+      if (!rows.isEmpty() && !NEXT_ROW.matcher(line.substring(end[0])).lookingAt()) {
+        end[0] -= rows.removeLast().length();
+      }
     }
     for (String row : rows) {
       adding.accept(number, row);

@@ -12,11 +12,12 @@ final class ThousandsCommas {
 
   /**
    * A cell of a column that must not be taken for a number without asking. There is none if any
-   * cell has a fraction or a padded group, as 12,050 does, since no list of whole numbers has
-   * those.
+   * cell has both a comma and a fraction, or a padded group as 12,050 does, since no list of whole
+   * numbers has those.
    */
   static Optional<String> doubtful(List<String> column) {
-    return column.stream().anyMatch(cell -> cell.contains(".") || cell.contains(",0"))
+    return column.stream()
+            .anyMatch(cell -> cell.contains(",") && (cell.contains(".") || cell.contains(",0")))
         ? Optional.empty()
         : column.stream()
             .filter(cell -> cell.contains(","))
