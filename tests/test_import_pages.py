@@ -118,17 +118,33 @@ def test_a_map_with_a_key_twice_is_refused(
     bulk.work(0, parquet(rows.slice(0, 2)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow makes up a value")
 def test_a_required_member_of_a_null_struct_is_null_in_a_workers_file(
     cluster: DevCluster, table: str
 ) -> None:
     box = pa.struct([pa.field("width", pa.int64(), nullable=False)])
     rows = pa.table({"box": pa.array([{"width": 1}, None], box)})
-    bulk = Bulk(cluster, table, 1, pa.schema({"box": pa.struct({"width": pa.int64()})}))
-    bulk.work(0, parquet(rows))
+    optional = pa.schema({"box": pa.struct({"width": pa.int64()})})
+    bulk = Bulk(cluster, table, 1, optional)
+    assert "Write it as optional" in bulk.refusal(bulk.upload(0, parquet(rows)))
+    bulk.work(0, parquet(rows.cast(optional)))
     bulk.commit()
 
     assert cluster.catalog().load_table(table).scan("box.width is null").to_arrow().num_rows == 1
+
+
+def test_a_worker_cannot_vouch_for_statistics_that_its_library_may_get_wrong(
+    cluster: DevCluster, table: str
+) -> None:
+    rows = pa.table({"n": [1000, 1500, 2000], "x": [1.0, float("nan"), 2.0]})
+    sound = parquet(rows.select(["n"]), compression="none", use_dictionary=False)
+    false = sound.replace((1500).to_bytes(8, "little"), (9000).to_bytes(8, "little"))
+    bulk = Bulk(cluster, table, 1, rows.schema)
+
+    for file, fault in [
+        (false.replace(b"parquet-cpp-arrow", b"some-other-writer"), "false least or greatest"),
+        (parquet(rows, write_statistics=True), "NaN"),
+    ]:
+        assert fault in bulk.refusal(bulk.upload(0, file) | {"check_pages": False})
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the pages show it")

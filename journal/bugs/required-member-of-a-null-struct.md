@@ -8,7 +8,8 @@
 
 **Cost:** those chunks are converted, where they were copied. It was not measured apart from [other conversions](../decisions/statistics-from-pages.md).
 
-**Still open:** a node takes such files from users' own workers. They are valid Parquet, and refusing them would break workers that follow the manual.
-The reader's fault also remains where the table's own member is required.
+**Workers' files** had the same fault. They are valid Parquet, but a node cannot change them, so it refuses one that requires such a member where the table does not. That breaks workers which did so, until they write the schema of the import's status.
 
-**Tests:** `StandardFileTest.aRequiredMemberOfAnOptionalStructBecomesOptional`. In `test_import_pages.py`, the case of a worker's file is expected to fail.
+**No fix** is possible where the table's own member is required. PyIceberg then decides `is null` from the schema, before it reads any file.
+
+**Tests:** `StandardFileTest.aRequiredMemberOfAnOptionalStructBecomesOptional` and `test_a_required_member_of_a_null_struct_is_null_in_a_workers_file`.

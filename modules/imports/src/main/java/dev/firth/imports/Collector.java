@@ -158,7 +158,7 @@ final class Collector {
         .thenCompose(
             progress -> {
               boolean proven = Mark.digestOf(progress.won()).equals(closed.mark().manifests());
-              if (!proven) {
+              if (!proven && closed.mark().manifests() != null) {
                 LOG.warn(
                     "Nothing proves that the part records of import {} are those that it committed, so all under {} is kept",
                     closed.plan().id(),

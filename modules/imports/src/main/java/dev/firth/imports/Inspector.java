@@ -26,9 +26,9 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 
 /**
- * Reads and checks the footers of reported files, and then their pages, or only those that decide
- * their partitions where the footers do not. Reports take their turns in the order they came, so
- * only the few at the front hold manifest entries, however many wait.
+ * Reads and checks the footers of reported files, and then their pages, or only those that no
+ * worker can vouch for. Reports take their turns in the order they came, so only the few at the
+ * front hold manifest entries, however many wait.
  */
 final class Inspector {
   private static final int FILES_AT_ONCE = 256;
@@ -172,7 +172,7 @@ final class Inspector {
   private CompletableFuture<Checked> checkPages(
       String key, String etag, FileCheck.Entry entry, Report report, boolean checkedBefore) {
     Predicate<ChunkClaim> toCheck =
-        claim -> !checkedBefore && (report.checksPages() || claim.decidesPartition());
+        claim -> !checkedBefore && (report.checksPages() || claim.needsCheck());
     // Retention needs bounds of times, even from a worker that vouches for its pages.
     Predicate<ChunkClaim> toMeasure = ChunkClaim::lacksBoundsOfTimes;
     return pages

@@ -31,6 +31,7 @@ public final class ChunkClaim implements PageWalk.Visitor {
   private final long rows;
   private final List<PartitionClaim> partitions;
   private final List<SchemaMatch.Unproven> required;
+  private final boolean trusted;
   private final Statistics stated;
   private final ChunkStatistics found;
 
@@ -41,7 +42,9 @@ public final class ChunkClaim implements PageWalk.Visitor {
       ColumnMetaData chunk,
       long rows,
       List<PartitionClaim> partitions,
-      List<SchemaMatch.Unproven> required) {
+      List<SchemaMatch.Unproven> required,
+      boolean trusted) {
+    this.trusted = trusted;
     this.leaf = leaf;
     this.decoder = decoder;
     this.chunk = chunk;
@@ -57,9 +60,9 @@ public final class ChunkClaim implements PageWalk.Visitor {
     this.found = new ChunkStatistics(leaf.element(), leaf.level(), boundBytes);
   }
 
-  /** Whether the report states a partition that only these pages can confirm. */
-  public boolean decidesPartition() {
-    return !partitions.isEmpty();
+  /** Whether no worker can vouch for it: for its writer, or for a partition that only it shows. */
+  public boolean needsCheck() {
+    return !trusted || !partitions.isEmpty();
   }
 
   /** Whether retention can go by this column, and the footer does not bound it. */

@@ -130,7 +130,15 @@ public final class FileCheck {
                 keys.get(g).get(i),
                 footer.getCreated_by());
         ColumnMetaData chunk = group.getColumns().get(i).getMeta_data();
-        claims.add(new ChunkClaim(leaf, decoder, chunk, group.getNum_rows(), own, required));
+        claims.add(
+            new ChunkClaim(
+                leaf,
+                decoder,
+                chunk,
+                group.getNum_rows(),
+                own,
+                required,
+                FooterTrust.covers(footer, chunk)));
       }
     }
     return claims;

@@ -106,6 +106,12 @@ final class SchemaMatch {
       throw new Misfit(
           "column '%s' is %s, but the table's is %s", path, ParquetTypes.describe(element), type);
     } else if (type.isPrimitiveType()) {
+      if (!optional && field.isOptional() && parent.level() > 0 && parent.repetition() == 0) {
+        throw new Misfit(
+            "column '%s' is required, so Arrow's readers would see a value where its struct is null."
+                + " Write it as optional, as the table has it",
+            path);
+      }
       leaves.add(new Leaf(field, element, path, place.repetition(), place.level()));
     } else if (type.isStructType()) {
       struct(element, type.asStructType(), place);

@@ -3,6 +3,7 @@ package dev.firth.imports.standard;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.firth.imports.footer.FooterTrust;
 import dev.firth.imports.footer.Footers;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -34,6 +35,7 @@ public final class FileLayout {
     footer =
         new FileMetaData(1, schema, 0, new ArrayList<>())
             .setCreated_by(createdBy)
+            .setKey_value_metadata(List.of(FooterTrust.mark()))
             .setColumn_orders(
                 schema.stream().filter(SchemaElement::isSetType).map(_ -> order).toList());
   }
