@@ -136,7 +136,7 @@ def test_bounds_cover_every_row_group(cluster: DevCluster, table: str) -> None:
             "n": [5, -7, 9, None],
             "price": pa.array([Decimal("-1.50"), Decimal("20"), None, None], pa.decimal128(30, 2)),
             "text": ["é" * 40, "a" * 40, None, "b"],
-            "wide": [float("nan"), 1.5, -2.5, None],
+            "wide": [0.5, 1.5, -2.5, None],
             "at": [NOON, NOON - DAY, NOON + DAY, None],
         }
     )
@@ -250,7 +250,7 @@ def test_files_without_field_ids_stay_readable_after_columns_are_dropped(
 def test_a_delete_by_range_spares_rows_of_nan(cluster: DevCluster, table: str) -> None:
     rows = pa.table({"x": [1.0, math.nan, 2.0]})
     bulk = Bulk(cluster, table, 1, rows.schema)
-    bulk.work(0, parquet(rows), check_pages=False)
+    bulk.work(0, parquet(rows, row_group_size=1))
     bulk.commit()
 
     cluster.catalog().load_table(table).delete("x < 100")

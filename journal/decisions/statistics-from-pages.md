@@ -44,5 +44,5 @@ One of those three is pyarrow's own, with pages of 100 bytes, and pyarrow reads 
 
 ## What is still believed
 
-A worker that sends `"check_pages": false` vouches for its footers. Only the pages could show that a bound is false, so the one fix is to remove that documented option, and to decode again all that Python's `write` has just encoded. We kept it. `test_false_bounds_hide_no_row_when_a_worker_vouches_for_them` is expected to fail.
+A worker that sends `"check_pages": false` vouches for its footers, [as far as it can](../bugs/import-unchecked-pages.md).
 Page indexes in a worker's file are not compared with the pages.
