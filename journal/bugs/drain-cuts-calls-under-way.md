@@ -8,4 +8,12 @@
 
 **Test.** `DrainTest.aCallThatIsBeingWorkedOnIsAnsweredBeforeTheNodeLeaves`.
 
-**Cost.** A drain takes as long as its slowest call, within those limits. A call that outlasts them is still cut.
+**Cost.** A drain takes as long as its slowest call, within those limits.
+
+## Calls that outlast the drain
+
+Those got a broken connection, which was listed as open. They are now answered at 23 s with 503, also if their bodies are still arriving, or if the drain itself is late.
+A POST to the catalog gets 500 with `CommitStateUnknownException`, since on 503 older Iceberg clients send a commit again and then delete its files.
+Waiting longer was not built: the process has 25 s.
+
+**Test.** `DrainTest.callsThatOutlastADrainAreToldThatTheirOutcomeIsUnknown`, with a read, a commit and half a write. It fails without the fix.

@@ -16,4 +16,13 @@
 
 **Tests:** `HeapBudgetTest.cachesShrinkOnlyWhenAllStateTogetherIsTooLarge`, and `FullHeapTest`, which times out without the fix. It fills only the cache of tables, and books the other memory without taking it.
 
-**Left open:** connections, schemas, tokens, consumer groups and an owner's latest rows do not shrink. By arithmetic, they and the shrunken caches can take about 80% of the heap at 1200m, and 65% at 8g. Requests of up to 1 MiB are admitted on top of that, so a node with all of these full could still run out.
+## Small work on top
+
+Connections, schemas, tokens, consumer groups and an owner's latest rows do not shrink. By arithmetic, they and the shrunken caches can take about 80% of the heap at 1200m, and 65% at 8g. Requests of up to 1 MiB were admitted on top of that, with no look at the sum.
+
+**Fix:** while everything that is counted takes over 85% of the heap, a node refuses small requests and new clients too. Writes and readers each keep 3%, and state keeps 60%, so one stuck call cannot shut a node. The sum is made again every 10 ms at most.
+Judging writes by the sum without readers was considered first. Readers could then have filled the heap before the writes came on top.
+
+**Cost:** one more reading of the clock for each request or share. It was not measured.
+
+**Test:** `FullHeapTest.smallWritesAndNewClientsAreRefusedWhileAllUsesTogetherFillTheHeap`, which fails without the fix. It too only books the memory. No run on real processes has filled all of these at once, before or after, and the sizes are still estimates.

@@ -37,5 +37,5 @@ The nodes' own files rose to 1,700 before, and to 600 after. No run ran out, so 
 ## What is left
 
 - Under a limit of less than 8,192 files, half is kept back, and the store's pools can need more than that.
-- While a node is full, refused clients can fill its lobby, and a new link from another node is then closed too.
+- Refused clients could fill the lobby. [Nodes now have their own](../bugs/full-lobby-shut-out-nodes.md).
 - The simulation does not model declining.

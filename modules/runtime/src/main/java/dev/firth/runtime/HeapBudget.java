@@ -7,6 +7,8 @@ import dev.firth.wire.Limits;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
@@ -16,11 +18,11 @@ import java.util.function.Supplier;
 
 /**
  * Adds up what every {@link MemoryUse} holds of a node's heap, and admits large work only while the
- * sum fits. Small work is counted but never held back, and each use also keeps to its own limit.
- * Any thread may call.
+ * sum fits. Small work is held back only when the heap is nearly full, and each use also keeps to
+ * its own limit. Any thread may call.
  */
 public final class HeapBudget {
-  /** Work of at most this size is admitted without a look at the sum. */
+  /** Work of at most this size need not fit under the {@link #ceiling}. */
   public static final long SMALL_BYTES = 1 << 20;
 
   /** Work that has waited this long reserves its room, which turns other large work away. */
@@ -37,6 +39,15 @@ public final class HeapBudget {
   /** What is kept between requests may take this part of the heap before the caches shrink. */
   private static final int STATE_PERCENT = 60;
 
+  /** The rest of the heap is for the collector, and for what nobody counts. */
+  private static final int FULL_PERCENT = 85;
+
+  /** Writes, and readers, may each have this part of the heap however full it is. */
+  private static final int ASSURED_PERCENT = 3;
+
+  /** Small work is too frequent to add everything up each time. */
+  private static final long SUM_LIFE_MS = 10;
+
   /** A cache on the node's loop that can make do with less than its limit. */
   public interface Shrinkable {
     /** Evicts what it can until it holds at most this part of its limit. */
@@ -48,6 +59,8 @@ public final class HeapBudget {
   private final LongSupplier clockMs;
   private final Map<MemoryUse, LongSupplier> meters = new EnumMap<>(MemoryUse.class);
   private final Map<MemoryUse, Long> claimed = new EnumMap<>(MemoryUse.class);
+  private volatile Set<Kind> heldBack = Set.of();
+  private volatile long sumAgainAtMs = Long.MIN_VALUE;
   private boolean reserved;
   private long writesWantRoomUntilMs = Long.MIN_VALUE;
 
@@ -65,7 +78,7 @@ public final class HeapBudget {
    * the collector, for what nobody counts, and for the brief copy that a growing array makes.
    */
   public long ceiling(Kind kind) {
-    long forWrites = heapBytes / 100 * 85 - 3L * Limits.WRITE_BYTES;
+    long forWrites = heapBytes / 100 * FULL_PERCENT - 3L * Limits.WRITE_BYTES;
     return kind == Kind.WRITING ? forWrites : forWrites - heapBytes / 100 * 15;
   }
 
@@ -96,7 +109,7 @@ public final class HeapBudget {
    */
   public synchronized void shrinkCaches() {
     for (int eighths = 7;
-        eighths > 0 && stateBytes() > heapBytes / 100 * STATE_PERCENT;
+        eighths > 0 && used(Kind.STATE) > heapBytes / 100 * STATE_PERCENT;
         eighths--) {
       for (Shrinkable cache : caches) {
         cache.shrinkTo(eighths / 8.0);
@@ -104,9 +117,9 @@ public final class HeapBudget {
     }
   }
 
-  private long stateBytes() {
+  private long used(Kind kind) {
     return Arrays.stream(MemoryUse.values())
-        .filter(use -> use.kind() == Kind.STATE)
+        .filter(use -> use.kind() == kind)
         .mapToLong(this::used)
         .sum();
   }
@@ -114,6 +127,29 @@ public final class HeapBudget {
   public synchronized long used(MemoryUse use) {
     LongSupplier meter = meters.get(use);
     return claimed.getOrDefault(use, 0L) + (meter == null ? 0 : meter.getAsLong());
+  }
+
+  /** Whether a connection or a small request of this kind may be taken now. It is cheap. */
+  public boolean admitsSmall(Kind kind) {
+    long nowMs = clockMs.getAsLong();
+    if (nowMs >= sumAgainAtMs) {
+      sumAgainAtMs = nowMs + SUM_LIFE_MS;
+      sumAgain();
+    }
+    return !heldBack.contains(kind);
+  }
+
+  private synchronized void sumAgain() {
+    Set<Kind> pastTheirPart = EnumSet.noneOf(Kind.class);
+    long sum = 0;
+    for (Kind kind : List.of(Kind.STATE, Kind.WRITING, Kind.YIELDING)) {
+      long bytes = used(kind);
+      sum += bytes;
+      if (bytes > heapBytes / 100 * (kind == Kind.STATE ? STATE_PERCENT : ASSURED_PERCENT)) {
+        pastTheirPart.add(kind);
+      }
+    }
+    heldBack = sum > heapBytes / 100 * FULL_PERCENT ? pastTheirPart : Set.of();
   }
 
   /** Whether a use may take so many bytes more. */

@@ -26,6 +26,7 @@ import dev.firth.server.net.BlockPool;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
 import dev.firth.server.net.NettyLoop;
+import dev.firth.server.net.NodeAddresses;
 import dev.firth.server.net.NodeDialer;
 import dev.firth.server.net.Threads;
 import dev.firth.server.net.Upgrade;
@@ -131,10 +132,13 @@ public final class NodeServer implements AutoCloseable {
         () -> {
           if (draining == null) {
             long lastMs = loop.nowMs() + LAST_ANSWER_MS;
+            // The drain itself may be what is late.
+            loop.schedule(LAST_ANSWER_MS, this::cutCallsShort);
             draining = node == null ? Futures.done() : leave(node);
             Futures.pipe(
                 draining
                     .thenCompose(_ -> callsEnded(Math.max(0, lastMs - loop.nowMs())))
+                    .thenRun(this::cutCallsShort)
                     .thenCompose(_ -> loop.sleep(LINGER_MS)),
                 left);
           }
@@ -171,6 +175,12 @@ public final class NodeServer implements AutoCloseable {
             });
   }
 
+  private void cutCallsShort() {
+    if (http instanceof HttpServer port) {
+      port.cutCallsShort();
+    }
+  }
+
   private CompletableFuture<Void> callsEnded(long withinMs) {
     HttpServer port = http;
     if (port == null) {
@@ -197,8 +207,13 @@ public final class NodeServer implements AutoCloseable {
       throws IOException {
     BodyBudget bodies =
         new BodyBudget(settings.bodyBytes(), loop::nowMs, loop.heap(), MemoryUse.REQUESTS);
-    Connections connections = new Connections(settings.connections(), loop::nowMs);
+    Connections connections =
+        new Connections(
+            settings.connections(),
+            loop::nowMs,
+            () -> loop.heap().admitsSmall(MemoryUse.Kind.STATE));
     loop.heap().watch(MemoryUse.CONNECTIONS, connections::bytes);
+    new NodeAddresses(loop, served::members, connections).start();
     loop.heap().watch(MemoryUse.TOKENS, gate::cachedBytes);
     loop.execute(this::shrinkCaches);
     Intake intake =

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** A node that has as many clients as it may. */
 @Timeout(60)
@@ -90,6 +92,23 @@ class ConnectionLimitTest {
 
     node.setSoTimeout(200);
     assertThatThrownBy(node.getInputStream()::readAllBytes).hasMessage("Read timed out");
+  }
+
+  /** Only Linux has every loopback address without a setting. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aNodeGetsInThoughRefusedClientsFillTheLobby() throws Exception {
+    InetAddress elsewhere = InetAddress.ofLiteral("127.0.0.2");
+    while (!cluster.services().connections().expectsNodeAt(InetAddress.getLoopbackAddress())) {
+      Thread.sleep(20);
+    }
+    for (int round = 0; round < 3; round++) {
+      for (int i = 0; i < 300; i++) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), cluster.port(0), elsewhere, 0));
+      }
+
+      assertThat(statusOf(upgrade(NettyPeers.PROTOCOL))).isEqualTo(101);
+    }
   }
 
   private String upgrade(String protocol) {

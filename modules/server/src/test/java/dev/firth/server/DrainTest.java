@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 @Tag("slow")
@@ -56,20 +55,32 @@ class DrainTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The node stops waiting for answers 23 s after the drain began",
-      withExceptions = AssertionError.class)
-  void aCallThatOutlastsADrainIsAnswered() throws Exception {
+  void callsThatOutlastADrainAreToldThatTheirOutcomeIsUnknown() throws Exception {
     try (TestCluster cluster = new TestCluster(1, null);
-        Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0))) {
-      askForAHeldNamespace(cluster, socket, new CompletableFuture<>());
+        Socket read = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0));
+        Socket commit = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0))) {
+      askForAHeldNamespace(cluster, read, new CompletableFuture<>());
+      var reached = cluster.holdReads("catalog/tables/fleet/held", new CompletableFuture<>());
+      String body = "{\"requirements\": [], \"updates\": []}";
+      String head = "POST /iceberg/v1/namespaces/fleet/tables/held HTTP/1.1\r\nHost: localhost\r\n";
+      commit
+          .getOutputStream()
+          .write((head + "Content-Length: " + body.length() + "\r\n\r\n" + body).getBytes(UTF_8));
+      reached.get();
 
-      var _ = cluster.server(0).drain();
-      cluster.server(0).left().join();
-      cluster.server(0).close();
+      try (Socket write = drainWithHalfAWrite(cluster)) {
+        cluster.server(0).left().join();
 
-      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).startsWith("HTTP/1.1");
+        assertThat(answerOn(read)).startsWith("HTTP/1.1 503");
+        assertThat(answerOn(write)).startsWith("HTTP/1.1 503").contains("\"retry\":true");
+        assertThat(answerOn(commit)).startsWith("HTTP/1.1 500").contains("CommitStateUnknown");
+      }
     }
+  }
+
+  private static String answerOn(Socket socket) throws IOException {
+    socket.setSoTimeout(20_000);
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
   }
 
   @Test

@@ -1,9 +1,23 @@
 package dev.firth.server;
 
+import static dev.firth.runtime.MemoryUse.BUNDLED_WRITES;
+import static dev.firth.runtime.MemoryUse.CONNECTIONS;
+import static dev.firth.runtime.MemoryUse.FOLLOWED_ROWS;
+import static dev.firth.runtime.MemoryUse.KAFKA_ANSWERS;
+import static dev.firth.runtime.MemoryUse.SCHEMAS;
+import static dev.firth.runtime.MemoryUse.WRITE_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.firth.client.ClientSettings;
+import dev.firth.client.FirthClient;
+import dev.firth.client.TableWriter;
 import dev.firth.runtime.HeapBudget;
 import dev.firth.runtime.MemoryUse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -32,6 +46,58 @@ class FullHeapTest {
         assertThat(cluster.send(0, "GET", path(n), "").text()).contains(note);
       }
       assertThat(cluster.write(0, "a.t0", "r:1", TestCluster.row("r", 1)).status()).isEqualTo(200);
+    }
+  }
+
+  /** Each use is within its own limit. */
+  @Test
+  void smallWritesAndNewClientsAreRefusedWhileAllUsesTogetherFillTheHeap() throws Exception {
+    try (TestCluster cluster = new TestCluster(1, null)) {
+      cluster.createTable("a.t", 1);
+      NodeServices node = cluster.services();
+      HeapBudget heap = node.loop().heap();
+      Map<MemoryUse, Integer> percents =
+          Map.of(
+              CONNECTIONS,
+              19,
+              SCHEMAS,
+              25,
+              WRITE_IDS,
+              14,
+              FOLLOWED_ROWS,
+              5,
+              BUNDLED_WRITES,
+              20,
+              KAFKA_ANSWERS,
+              10);
+      ClientSettings settings =
+          ClientSettings.of(cluster.url(0)).withGiveUpAfter(Duration.ofSeconds(60));
+      try (FirthClient client = FirthClient.connect(settings)) {
+        TableWriter writer = client.table("a.t");
+        writer.write("r:1", List.of(Map.of("robot", "r"))).join();
+        List<HeapBudget.Claim> claims = new ArrayList<>();
+        percents.forEach(
+            (use, percent) -> {
+              claims.add(heap.open(use));
+              claims.getLast().force(heap.heapBytes() / 100 * percent);
+            });
+        while (heap.admitsSmall(MemoryUse.Kind.WRITING)) {
+          Thread.sleep(5);
+        }
+
+        assertThatThrownBy(() -> node.intake().budget().open().grow(100))
+            .hasMessageContaining("memory");
+        assertThatThrownBy(() -> node.connections().seatCall(100, () -> {}))
+            .hasMessageContaining("as many");
+        var write = writer.write("r:2", List.of(Map.of("robot", "r")));
+        while (!write.isDone() && !node.intake().stats().refusals().toString().contains("memory")) {
+          Thread.sleep(20);
+        }
+        assertThat(write).isNotDone();
+
+        claims.forEach(HeapBudget.Claim::release);
+        assertThat(write.join().duplicateRows()).isZero();
+      }
     }
   }
 

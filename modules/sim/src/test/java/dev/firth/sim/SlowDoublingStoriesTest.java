@@ -11,8 +11,8 @@ import dev.firth.sim.world.Host;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store takes no bucket's record for a while, just as a table is doubled. */
 class SlowDoublingStoriesTest {
@@ -21,23 +21,26 @@ class SlowDoublingStoriesTest {
       {"requirements": [],
        "updates": [{"action": "set-properties", "updates": {"firth.buckets": "2"}}]}""";
 
-  @Test
-  void aDoublingIsAnsweredWhenItIsDone() {
-    assertThat(isAnsweredEarly(5_000)).isFalse();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The commit stands, so it is answered after 15 s in any case",
-      withExceptions = AssertionError.class)
-  void soIsOneThatTakesLong() {
-    assertThat(isAnsweredEarly(30_000)).as("success came before the doubling's end").isFalse();
-  }
-
-  private static boolean isAnsweredEarly(long heldMs) {
+  /** Clients send a commit again when they are told that its outcome is unknown. */
+  @ParameterizedTest
+  @ValueSource(longs = {5_000, 30_000, 50_000})
+  void aDoublingSucceedsOnlyOnceItIsDone(long heldMs) {
     Story story = new Story(1, 1);
     story.write(story.stream(0));
     story.faults.hold(put -> put.writes() && put.key().startsWith("buckets/"), heldMs);
+
+    ApiResponse answer = commit(story);
+    while (answer.status() == 500) {
+      assertThat(new String(answer.body(), UTF_8)).contains("has begun");
+      answer = commit(story);
+    }
+
+    assertThat(answer.status()).isEqualTo(200);
+    assertThat(story.head().table().progress().doubling()).isFalse();
+    assertThat(story.head().table().progress().buckets()).isEqualTo(2);
+  }
+
+  private static ApiResponse commit(Story story) {
     Host host = story.rig.running().getFirst();
     List<String> path = List.of("v1", "namespaces", "fleet", "tables", "frames");
     ApiRequest request =
@@ -46,8 +49,6 @@ class SlowDoublingStoriesTest {
     CompletableFuture<ApiResponse> answer =
         Futures.enter(host.loop(), () -> host.node().catalog().handle(request));
     story.until(answer::isDone);
-
-    assertThat(answer.join().status()).isEqualTo(200);
-    return story.head().table().progress().doubling();
+    return answer.join();
   }
 }

@@ -86,7 +86,7 @@ public final class Doubler {
 
   private CompletableFuture<Void> persist(TableRef table) {
     if (context.life().over()) {
-      return Futures.done();
+      return stopped();
     }
     return attempt(table)
         .exceptionallyCompose(
@@ -94,6 +94,11 @@ public final class Doubler {
               LOG.info("The doubling of {} will be tried again: {}", table, "" + error);
               return context.loop().sleep(Timeouts.SILENT_MS).thenCompose(_ -> persist(table));
             });
+  }
+
+  private static CompletableFuture<Void> stopped() {
+    return CompletableFuture.failedFuture(
+        new FirthException(ErrorCode.UNAVAILABLE, "The node has stopped"));
   }
 
   private CompletableFuture<Void> attempt(TableRef table) {
@@ -135,8 +140,7 @@ public final class Doubler {
   /** Completes when both halves have their records, or the table has been dropped. */
   private CompletableFuture<Void> split(KnownTable table, int bucket, Close close) {
     if (context.life().over()) {
-      return CompletableFuture.failedFuture(
-          new FirthException(ErrorCode.UNAVAILABLE, "The node has stopped"));
+      return stopped();
     }
     return directory.peek(table, bucket).thenCompose(read -> split(table, read, close));
   }

@@ -12,6 +12,9 @@ final class Calls {
   final class Call {
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
+    /** Completes, on any thread, if the node leaves before the call has its answer. */
+    final CompletableFuture<Void> cutShort = new CompletableFuture<>();
+
     /** It has been answered, or its client has gone. */
     void end() {
       open.remove(this);
@@ -25,6 +28,10 @@ final class Calls {
       open.add(call);
     }
     return call;
+  }
+
+  void cutShort() {
+    open.forEach(call -> call.cutShort.complete(null));
   }
 
   /** Completes when those that are open now have ended. Later ones are not waited for. */

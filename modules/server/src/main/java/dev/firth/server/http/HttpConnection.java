@@ -197,6 +197,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             : route.endpoint();
     Incoming request = new Incoming(head, route, endpoint, caller, body, calls.begin(endpoint));
     incoming = request;
+    var _ = request.call().cutShort.thenRunAsync(() -> refuseIfArriving(head), context.executor());
     long headBytes = RequestDecoder.bytesOf(head);
     if (length != 0 || !responses.isEmpty() || headBytes > USUAL_HEAD_BYTES) {
       body.addHead(headBytes);
@@ -209,6 +210,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       invite(head);
     } else {
       await(turn, request);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Two requests may have equal heads.
+  private void refuseIfArriving(HttpRequest head) {
+    if (incoming != null && incoming.head() == head) {
+      refuse(
+          head, new FirthException(ErrorCode.UNAVAILABLE, "The node has left; try another"), true);
     }
   }
 
@@ -279,7 +288,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                       : Responses.error(head, error);
                 },
                 context.executor())
-            .thenAccept(slot::fill)
+            .acceptEither(
+                request
+                    .call()
+                    .cutShort
+                    .thenApplyAsync(_ -> Responses.cutShort(head), context.executor()),
+                slot::fill)
             .whenComplete((_, _) -> request.call().end()),
         "Answering a request");
   }

@@ -65,6 +65,11 @@ public final class HttpServer extends ChannelInitializer<SocketChannel> {
     return calls.ended();
   }
 
+  /** Tells the requests that are under way that their outcome is unknown. */
+  public void cutCallsShort() {
+    calls.cutShort();
+  }
+
   private static void closeIfInLobby(SocketChannel channel) {
     if (Connections.seatOf(channel).isInLobby()) {
       var _ = channel.close();

@@ -54,12 +54,25 @@ final class Responses {
     int status = refusal.code().httpStatus();
     Object body =
         request.uri().startsWith("/iceberg")
-            ? Map.of(
-                "error",
-                Map.of(
-                    "message", refusal.getMessage(), "type", icebergType(refusal), "code", status))
+            ? icebergError(status, icebergType(refusal), refusal.getMessage())
             : Receipt.refused(null, refusal);
     return to(request, ApiResponse.json(status, body));
+  }
+
+  /** For a call that is still being worked on as its node leaves. */
+  static FullHttpResponse cutShort(HttpRequest request) {
+    String message = "The node has left before this call ended, so its outcome is unknown";
+    HttpUtil.setKeepAlive(request, false);
+    // On 503, Iceberg before 1.10 sends a commit again, and then deletes its files.
+    return request.uri().startsWith("/iceberg") && request.method().equals(HttpMethod.POST)
+        ? to(
+            request,
+            ApiResponse.json(500, icebergError(500, "CommitStateUnknownException", message)))
+        : error(request, new FirthException(ErrorCode.UNAVAILABLE, message));
+  }
+
+  private static Object icebergError(int status, String type, String message) {
+    return Map.of("error", Map.of("message", message, "type", type, "code", status));
   }
 
   static FullHttpResponse interim(HttpResponseStatus status) {

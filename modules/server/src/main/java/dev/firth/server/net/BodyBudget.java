@@ -50,7 +50,7 @@ public final class BodyBudget {
     this(limit, clockMs, new HeapBudget(Long.MAX_VALUE, clockMs), MemoryUse.REQUESTS);
   }
 
-  /** One whose large claims must also fit in the heap. */
+  /** One whose claims must also fit in the heap. */
   public BodyBudget(long limit, LongSupplier clockMs, HeapBudget heap, MemoryUse use) {
     this.heap = heap;
     this.use = use;
@@ -77,6 +77,13 @@ public final class BodyBudget {
    */
   public boolean hasRoomToWait() {
     return used.get() < limit / 2;
+  }
+
+  /** Throws if the heap is too full even for a write that takes nothing of this budget. */
+  public void requireHeapRoom() {
+    if (!heap.admitsSmall(use.kind())) {
+      throw HeapBudget.full();
+    }
   }
 
   /** A claim for memory that only the node's own work keeps in use. */
@@ -190,7 +197,9 @@ public final class BodyBudget {
     private synchronized void growBelow(long ceiling, long bytes) {
       if (evicted
           || used.get() + bytes > ceiling
-          || (held + bytes > HeapBudget.SMALL_BYTES && !heap.hasRoomToGrow(use, held, bytes))) {
+          || !(held + bytes > HeapBudget.SMALL_BYTES
+              ? heap.hasRoomToGrow(use, held, bytes)
+              : heap.admitsSmall(use.kind()))) {
         throw full();
       }
       add(bytes);

@@ -8,10 +8,14 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.AttributeKey;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +59,7 @@ public final class Connections {
   public final class Seat {
     private final long ownBytes;
     private final int ownFiles;
-    private final boolean inLobby;
+    private final @Nullable Semaphore waitsIn;
     private final Runnable hangUp;
     private volatile long usedAtMs = clock.getAsLong();
     private long keptBytes;
@@ -64,16 +68,16 @@ public final class Connections {
     private boolean evicted;
     private boolean ofNode;
 
-    private Seat(long ownBytes, int ownFiles, boolean inLobby, Runnable hangUp) {
+    private Seat(long ownBytes, int ownFiles, @Nullable Semaphore waitsIn, Runnable hangUp) {
       this.hangUp = hangUp;
       this.ownBytes = ownBytes;
       this.ownFiles = ownFiles;
-      this.inLobby = inLobby;
+      this.waitsIn = waitsIn;
     }
 
     /** Whether its holder is past the limit, and may stay only if it is a node. */
     public boolean isInLobby() {
-      return inLobby && !given;
+      return waitsIn != null && !given;
     }
 
     /** Notes that its holder has made a request that it had the right to make. */
@@ -138,22 +142,32 @@ public final class Connections {
         seats.remove(this);
         bytes -= ownBytes + keptBytes;
         files -= ownFiles;
-        waiting -= inLobby ? 1 : 0;
+        if (waitsIn != null) {
+          waitsIn.release();
+        }
       }
     }
   }
 
   private final Limits limits;
   private final LongSupplier clock;
+  private final BooleanSupplier heapHasRoom;
+  private final Semaphore lobby = new Semaphore(LOBBY);
+  private final Semaphore nodesLobby = new Semaphore(LOBBY);
   private final Set<Seat> seats = new HashSet<>();
+  private volatile Set<InetAddress> nodeAddresses = Set.of();
   private long searchAtMs = Long.MIN_VALUE;
   private long bytes;
   private long files;
-  private int waiting;
   private int closing;
   private int nodeLinks;
 
   public Connections(Limits limits, LongSupplier clockMs) {
+    this(limits, clockMs, () -> true);
+  }
+
+  public Connections(Limits limits, LongSupplier clockMs, BooleanSupplier heapHasRoom) {
+    this.heapHasRoom = heapHasRoom;
     this.clock = clockMs;
     this.limits = limits;
   }
@@ -175,6 +189,15 @@ public final class Connections {
     }
   }
 
+  /** Sets the addresses that have a lobby of their own, which other machines cannot fill. */
+  public void expectNodesAt(Set<InetAddress> addresses) {
+    nodeAddresses = Set.copyOf(addresses);
+  }
+
+  public boolean expectsNodeAt(InetAddress address) {
+    return nodeAddresses.contains(address);
+  }
+
   public synchronized long open() {
     return files;
   }
@@ -186,7 +209,7 @@ public final class Connections {
 
   /** A seat for a call on a connection that has one. Throws {@link #full} if there is no room. */
   public Seat seatCall(long callBytes, Runnable hangUp) {
-    Seat seat = seat(callBytes, 0, false, hangUp);
+    Seat seat = seat(callBytes, 0, hangUp);
     if (seat == null) {
       throw full();
     }
@@ -199,7 +222,8 @@ public final class Connections {
       @Override
       public void channelRead(ChannelHandlerContext context, Object accepted) {
         Channel channel = (Channel) accepted;
-        Seat seat = seat(bytesEach, 1, withLobby, Refusals.closer(channel));
+        Seat free = seat(bytesEach, 1, Refusals.closer(channel));
+        Seat seat = free == null && withLobby ? seatInLobby(channel) : free;
         if (seat == null) {
           channel.unsafe().closeForcibly(); // It has no thread yet, which close() needs.
           return;
@@ -217,7 +241,9 @@ public final class Connections {
   }
 
   private boolean fits(long moreBytes, int moreFiles) {
-    return bytes + moreBytes <= limits.bytes() && filesInUse() + moreFiles <= limits.files();
+    return bytes + moreBytes <= limits.bytes()
+        && filesInUse() + moreFiles <= limits.files()
+        && heapHasRoom.getAsBoolean();
   }
 
   /** For each link from another node, there is likely one to it. */
@@ -246,21 +272,28 @@ public final class Connections {
     oldest.forEach(unused -> unused.seat().evict());
   }
 
-  private synchronized @Nullable Seat seat(
-      long moreBytes, int moreFiles, boolean withLobby, Runnable hangUp) {
+  private synchronized @Nullable Seat seat(long moreBytes, int moreFiles, Runnable hangUp) {
     if (!fits(moreBytes, moreFiles)) {
       evictUnused();
     }
     if (fits(moreBytes, moreFiles)) {
       bytes += moreBytes;
       files += moreFiles;
-      Seat seat = new Seat(moreBytes, moreFiles, false, hangUp);
+      Seat seat = new Seat(moreBytes, moreFiles, null, hangUp);
       seats.add(seat);
       return seat;
-    } else if (withLobby && waiting < LOBBY) {
-      waiting++;
-      return new Seat(0, 0, true, hangUp);
     }
     return null;
+  }
+
+  private @Nullable Seat seatInLobby(Channel channel) {
+    if (lobby.tryAcquire()) {
+      return new Seat(0, 0, lobby, Refusals.closer(channel));
+    }
+    return channel.remoteAddress() instanceof InetSocketAddress from
+            && expectsNodeAt(from.getAddress())
+            && nodesLobby.tryAcquire()
+        ? new Seat(0, 0, nodesLobby, Refusals.closer(channel))
+        : null;
   }
 }

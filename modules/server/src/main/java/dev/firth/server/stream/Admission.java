@@ -80,6 +80,7 @@ final class Admission {
   private void admitShare(Share share, int tag) {
     caller.requireWrite(share.table().name(), share.id());
     caller.spend(share.table().name(), 0);
+    server.budget.requireHeapRoom();
     if (caller.key() != null
         && share.place().after() instanceof String after
         && !caller.mayUse(after)) {

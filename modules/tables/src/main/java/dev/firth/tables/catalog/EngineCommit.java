@@ -297,6 +297,13 @@ final class EngineCommit {
     CompletableFuture<Void> doubled =
         context.owners().finishDoubling(new TableRef(table.uuid(), name));
     return Futures.within(context.loop(), DOUBLING_MS, "Doubling", doubled)
-        .exceptionally(_ -> null);
+        .exceptionally(
+            error -> {
+              throw new FirthException(
+                  ErrorCode.UNAVAILABLE,
+                  "The doubling of %s has begun, but is not done yet. Send the commit again to wait for it"
+                      .formatted(name),
+                  error);
+            });
   }
 }
