@@ -130,7 +130,9 @@ def test_the_status_page_shows_nodes_tables_and_imports(cluster: DevCluster, tab
         assert page.texts("#nodes .name") == [node.name for node in cluster.nodes]
         assert len(page.texts("#tables .bucket:not(.unowned)")) == 4
         rows = eventually(lambda: page.texts("#imports tr") or None, "the imports")
-        assert any(re.search(r"on-the-page.*open.*0 of 3\s+0-2", row, re.DOTALL) for row in rows)
+        assert any(
+            re.search(r"on-the-page.*open.*0 of 3\s+Parts 0-2", row, re.DOTALL) for row in rows
+        )
         eventually(lambda: not page.texts("#problem") or None, "the page to be up to date")
 
 

@@ -2,16 +2,21 @@
 
 import contextlib
 import itertools
+import json
 import os
 import re
 import shutil
 import signal
 import threading
+import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
+from botocore.auth import S3SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials
 
 from browser import Browser, browser
 from bulk import Bulk, parquet
@@ -69,6 +74,17 @@ def store_paused(cluster: DevCluster) -> Iterator[None]:
         yield
     finally:
         os.kill(pid, signal.SIGCONT)
+
+
+def cut_from_store(cluster: DevCluster, node: Node) -> None:
+    url = cluster.store["endpoint"] + "/_firth/faults"
+    body = json.dumps(
+        {"faults": [{"kind": "CUT", "access_key": node.name, "fraction": 1}]}
+    ).encode()
+    call = AWSRequest("POST", url, {"Content-Type": "application/json"}, body)
+    keys = Credentials("admin", cluster.store["secret_key"])
+    S3SigV4Auth(keys, "s3", cluster.store["region"]).add_auth(call)
+    urllib.request.urlopen(urllib.request.Request(url, body, dict(call.headers))).close()
 
 
 def shows(page: Browser, selector: str, pattern: str) -> None:
@@ -180,7 +196,6 @@ def row_of(page: Browser, card: str, text: str) -> str:
     return next(row for row in page.texts(f"{card} tr") if text in row)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the part's number is shown")
 def test_a_missing_part_does_not_read_as_a_count(
     cluster: DevCluster, table: str, page: Browser
 ) -> None:
@@ -189,10 +204,9 @@ def test_a_missing_part_does_not_read_as_a_count(
     shown = row_of(page, "#imports", table)
     bulk.must("POST", "/abort")
 
-    assert "0 missing" not in shown.splitlines()
+    assert "Part 0 is missing" in shown
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The card has no count of bad rows")
 def test_an_import_shows_the_rows_that_it_set_aside(
     cluster: DevCluster, table: str, tmp_path: Path, page: Browser
 ) -> None:
@@ -203,7 +217,6 @@ def test_an_import_shows_the_rows_that_it_set_aside(
     assert "777" in row_of(page, "#imports", table).split()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The list is cut before the filter")
 def test_the_filter_finds_refusals_behind_those_of_many_other_tables(
     tmp_path: Path, page: Browser
 ) -> None:
@@ -212,11 +225,43 @@ def test_the_filter_finds_refusals_behind_those_of_many_other_tables(
         for name in ["test.first", *(f"test.missing{n}" for n in range(25))]:
             write(cluster, name, {"colour": "red"})
         page.open(cluster.url)
-        shows(page, "#nodes", "ready")
+        shows(page, "#refusal-count", "of at least")
         page.enter("#filter", "first")
-        await_refresh(page)
+        shows(page, "#refusals .name", r"^(test.first\s*)+$")
 
         assert "refused" in row_of(page, "#tables", "test.first")
+
+
+def test_lists_say_that_they_are_cut(cluster: DevCluster, page: Browser) -> None:
+    page.open(cluster.url)
+    page.run("""const usual = fetch;
+        window.fetch = async (url, options) => {
+          const body = await (await usual(url, options)).json();
+          const many = { more: true, table_count: 50, lagging_count: 42 };
+          return { ok: true, json: () => ({ ...body, ...many }) };
+        };
+        document.onvisibilitychange();""")
+
+    shows(page, "#table-count", "of 42 that lag")
+    shows(page, "#more-imports", "Only the latest")
+
+
+def test_a_node_that_has_not_heard_of_its_takeover_is_listed_once_without_buckets(
+    tmp_path: Path, page: Browser
+) -> None:
+    with dev_cluster(tmp_path, nodes=3) as cluster:
+        create(cluster, "test.events")
+        write(cluster, "test.events", FLEET)
+        owner, heir, _ = owner_first(cluster)
+        cut_from_store(cluster, owner)
+        page.open(heir.http)
+        shows(page, "#nodes tr", rf"{owner.name}\s+failed")
+
+        page.open(owner.http)
+
+        shows(page, "#headline", "2 of 3")
+        shows(page, "#headline strong", "^unknown")
+        assert page.run(f"""return document.querySelector('[title*="{owner.name},"]')""") is None
 
 
 def test_failures_are_plain_to_see_and_erase_nothing(tmp_path: Path, page: Browser) -> None:

@@ -214,7 +214,10 @@ public final class Cluster implements Writes, Owners {
   }
 
   public NodeStatus status() {
-    return current.status().withCounters(tables.counters());
+    NodeStatus status = current.status();
+    return status
+        .withCounters(tables.counters())
+        .withInvisible(pastLives.oldestInvisibleMs(status.members()));
   }
 
   public CompletableFuture<BucketMap> buckets(TableName name) {
@@ -555,6 +558,8 @@ public final class Cluster implements Writes, Owners {
             new Overload(loop, counters),
             settings.bufferBytes());
     counters.add(Counters.Name.INCARNATIONS, 1);
+    // This comes before the endings that drop its writes.
+    context.life().onEnd(_ -> pastLives.inherit(current.status()));
     Heartbeat heartbeat = new Heartbeat(context, world.pulseLoop(), world.pulseStore());
     return new Incarnation(context, heartbeat, stalls, world.clock(), known, this, settings);
   }

@@ -46,6 +46,21 @@ public record NodeStatus(
         compaction);
   }
 
+  /** This status with one more invisible write, of this age. */
+  NodeStatus withInvisible(long ageMs) {
+    return new NodeStatus(
+        self,
+        ready,
+        members,
+        Math.max(oldestInvisibleMs, ageMs),
+        bufferedBytes,
+        counters,
+        tables,
+        handoffs,
+        damage,
+        compaction);
+  }
+
   public NodeStatus withCompaction(List<Compaction> backlogs) {
     return new NodeStatus(
         self,

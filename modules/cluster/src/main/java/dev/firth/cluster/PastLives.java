@@ -8,8 +8,10 @@ import dev.firth.store.Storage;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Timeouts;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,6 +24,9 @@ final class PastLives {
   private final Storage storage;
   private final Set<String> unretired = new LinkedHashSet<>();
 
+  /** When each acknowledged the oldest write that was invisible at its end. */
+  private final Map<Member, Long> invisibleSinceMs = new HashMap<>();
+
   PastLives(Loop loop, Storage storage) {
     this.loop = loop;
     this.storage = storage;
@@ -31,6 +36,21 @@ final class PastLives {
     // Those that are retired by now are forgotten, so that the set stays small.
     var _ = review();
     unretired.add(incarnation.id());
+  }
+
+  /** Takes over the age of invisible writes from an incarnation's last status. */
+  void inherit(NodeStatus last) {
+    if (last.oldestInvisibleMs() > oldestInvisibleMs(last.members())) {
+      invisibleSinceMs.put(last.self(), loop.nowMs() - last.oldestInvisibleMs());
+    }
+  }
+
+  /** It counts until the roster, which is empty while it is not known, lacks its incarnation. */
+  long oldestInvisibleMs(List<Member> roster) {
+    if (!roster.isEmpty()) {
+      invisibleSinceMs.keySet().retainAll(roster);
+    }
+    return invisibleSinceMs.values().stream().mapToLong(ms -> loop.nowMs() - ms).max().orElse(0);
   }
 
   /** Completes when all of them are retired, or when a handoff's time is up. */

@@ -75,7 +75,7 @@ final class ImportsApi implements ApiHandler {
     this.badRows = new BadRowLists(loop, storage, records);
     this.notes = new Notes(loop, storage);
     this.status = new Status(loop, notes);
-    this.listing = new Listing(records, lifecycle, status);
+    this.listing = new Listing(records, lifecycle, status, amendments);
   }
 
   @Override

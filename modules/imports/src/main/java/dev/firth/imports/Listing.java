@@ -24,9 +24,11 @@ final class Listing {
   private final Records records;
   private final Lifecycle lifecycle;
   private final Status status;
+  private final Amendments amendments;
   private final Gate reads = new Gate(READS);
 
-  Listing(Records records, Lifecycle lifecycle, Status status) {
+  Listing(Records records, Lifecycle lifecycle, Status status, Amendments amendments) {
+    this.amendments = amendments;
     this.status = status;
     this.records = records;
     this.lifecycle = lifecycle;
@@ -103,14 +105,30 @@ final class Listing {
   private CompletableFuture<Optional<ObjectNode>> describe(Standing now) {
     ObjectNode brief = Status.brief(now);
     return now.is(State.COMMITTED)
-        ? completedFuture(Optional.of(brief.putPOJO("missing", List.of())))
+        ? badRows(now.plan())
+            .thenApply(bad -> Optional.of(brief.putPOJO("missing", List.of()).put("bad_rows", bad)))
         : records
             .progress(now.plan())
             .thenCompose(
                 progress ->
                     status.withActivity(
-                        brief.putPOJO("missing", progress.missing()), now, progress))
+                        brief
+                            .putPOJO("missing", progress.missing())
+                            .put("bad_rows", progress.sum(PartRecord::badRows)),
+                        now,
+                        progress))
             .thenApply(Optional::of);
+  }
+
+  /** The parts' records are read only if they were allowed any. */
+  private CompletableFuture<Long> badRows(Plan plan) {
+    return amendments
+        .read(plan)
+        .thenCompose(
+            amendment ->
+                amendment.maxBadRows() == 0
+                    ? completedFuture(0L)
+                    : records.progress(plan).thenApply(parts -> parts.sum(PartRecord::badRows)));
   }
 
   private static <T> CompletableFuture<Optional<T>> none() {

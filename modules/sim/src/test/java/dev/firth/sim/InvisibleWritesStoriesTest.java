@@ -6,18 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InvisibleWritesStoriesTest {
   @Test
-  @ExpectedToFail(
-      value = "The age belongs to an incarnation, which ends after 30 s without the store",
-      withExceptions = AssertionError.class)
   void theAgeKeepsRisingThroughALongOutageOfTheStore() {
     Story story = new Story(1, 1);
     story.until(story.write(story.stream(0))::visible);
     Write write = story.write(story.stream(0));
-    story.faults.cutFromStore(_ -> true, false, FOREVER);
+    story.faults.cutFromStore(_ -> true, false, 70_000);
 
     story.world.run(60_000);
 
@@ -26,6 +22,11 @@ class InvisibleWritesStoriesTest {
         .as("the age of the oldest invisible write, by node")
         .map(host -> host.node().status().oldestInvisibleMs())
         .anyMatch(ageMs -> ageMs > 50_000);
+
+    story.until(write::visible);
+    story.until(
+        () ->
+            story.rig.running().stream().allMatch(h -> h.node().status().oldestInvisibleMs() == 0));
   }
 
   @Test

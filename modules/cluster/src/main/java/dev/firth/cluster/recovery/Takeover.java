@@ -138,7 +138,7 @@ final class Takeover {
     log.read(progress);
     if (tools.health().dead(watch) && !record().equals(swapping)) {
       startMs = context.loop().nowMs();
-      cause = watch.died() ? "it had ended" : "its heartbeats stopped";
+      cause = watch.died() ? "it had ended or rejoined" : "its heartbeats stopped";
       swap(NodeRecord.State.FROZEN, watch.progress());
       log.beginRescues();
     }

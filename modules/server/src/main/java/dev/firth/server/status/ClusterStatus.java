@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param failed the nodes that have left the cluster without a drain, and have not come back
  * @param complete false while a node may hold writes that no figure counts
  * @param tableCount how many tables match the filter
+ * @param laggingCount how many of those have a write that has been invisible for 5 s
  * @param catalogRead false if tables without an owner may be missing
  * @param tables those that lag, then the busiest
  * @param stepMs the time between the points of a table's history
- * @param refusals the final ones first, and then the latest
+ * @param refusals of the tables that match: the final ones first, and then the latest
+ * @param refusalCount how many there are at least, of which only some may be listed
  */
 public record ClusterStatus(
     String servedBy,
@@ -29,12 +31,14 @@ public record ClusterStatus(
     List<FailedNode> failed,
     boolean complete,
     int tableCount,
+    int laggingCount,
     boolean catalogRead,
     List<Table> tables,
     long stepMs,
     List<Handoff> handoffs,
     List<Damage> damage,
-    List<WriteStats.Refused> refusals) {
+    List<WriteStats.Refused> refusals,
+    int refusalCount) {
 
   /**
    * One member.

@@ -82,10 +82,11 @@ public final class ClusterSurvey {
     Page page = new Page(roster, all.size(), from, all.stream().skip(from).limit(NODES).toList());
     return Futures.both(
         askAll(
-            page.nodes().stream().map(Member::url).toList(),
-            NodeReports.SUMMARY,
-            new SummaryQuestion(filter),
-            Summary.class),
+                page.nodes().stream().map(Member::url).toList(),
+                NodeReports.SUMMARY,
+                new SummaryQuestion(filter),
+                Summary.class)
+            .thenApply(ClusterSurvey::withoutLostBuckets),
         catalog.get(),
         (summaries, names) ->
             complete(
@@ -93,6 +94,19 @@ public final class ClusterSurvey {
                 summaries,
                 tables(summaries, names.orElse(List.of()), filter),
                 names.isPresent()));
+  }
+
+  /** A node that was paused, or is cut off from the store, hears of its takeover last. */
+  private static List<Summary> withoutLostBuckets(List<Summary> summaries) {
+    Set<String> gone =
+        all(summaries, Summary::departures).map(one -> one.member().url()).collect(toSet());
+    return summaries.stream()
+        .map(
+            one ->
+                gone.contains(one.node().url()) && !one.node().state().equals(NodeReports.READY)
+                    ? one.takenOver()
+                    : one)
+        .toList();
   }
 
   /** Two incarnations may share an address for a moment, and only one of them can answer. */
@@ -112,13 +126,16 @@ public final class ClusterSurvey {
     boolean complete =
         !page.hasUnaskedIncarnation()
             && nodes.stream().allMatch(one -> one.state().equals(NodeReports.READY));
+    List<Refused> refusals = refusals(summaries);
     return detailed(
             tables.stream().limit(TABLES).toList(),
             page,
             summaries,
             complete && page.hasEveryNode())
         .thenCombine(
-            failures.among(all(summaries, Summary::departures).toList(), page.roster()),
+            failures.among(
+                all(summaries, Summary::departures).toList(),
+                Stream.concat(page.roster().stream(), page.nodes().stream()).toList()),
             (shown, failed) ->
                 new ClusterStatus(
                     own.latest().self().name(),
@@ -130,6 +147,8 @@ public final class ClusterSurvey {
                     failed,
                     complete,
                     tables.size(),
+                    (int)
+                        tables.stream().filter(one -> one.lagMs() >= TableLoad.LAGGING_MS).count(),
                     catalogRead,
                     shown,
                     History.STEP_MS,
@@ -138,7 +157,8 @@ public final class ClusterSurvey {
                         .limit(HANDOFFS)
                         .toList(),
                     damage(summaries),
-                    refusals(summaries)));
+                    toShow(refusals, shown),
+                    refusals.size()));
   }
 
   private static ClusterStatus.Node stateOf(Member member, List<Summary> summaries) {
@@ -177,6 +197,11 @@ public final class ClusterSurvey {
             shown.stream().map(TableLoad::name).collect(toSet()),
             summaries.stream().map(Summary::source).collect(toSet()),
             lastStep);
+    Set<String> owners =
+        summaries.stream()
+            .filter(one -> !one.tables().isEmpty())
+            .map(one -> one.node().name())
+            .collect(toSet());
     Set<String> elsewhere = page.namesOnOtherPages();
     return askAll(
             summaries.stream().map(summary -> summary.node().url()).toList(),
@@ -186,14 +211,20 @@ public final class ClusterSurvey {
         .thenApply(
             details ->
                 shown.stream()
-                    .map(load -> tableOf(load, details, elsewhere, allAnswered))
+                    .map(load -> tableOf(load, details, owners, elsewhere, allAnswered))
                     .toList());
   }
 
   private static Table tableOf(
-      TableLoad load, List<Detail> details, Set<String> elsewhere, boolean allAnswered) {
+      TableLoad load,
+      List<Detail> details,
+      Set<String> owners,
+      Set<String> elsewhere,
+      boolean allAnswered) {
     List<Bucket> buckets =
-        all(details, detail -> detail.buckets().getOrDefault(load.name(), List.of())).toList();
+        all(details, detail -> detail.buckets().getOrDefault(load.name(), List.of()))
+            .filter(bucket -> owners.contains(bucket.node()))
+            .toList();
     History.Chart chart =
         History.chart(
             all(details, Detail::series)
@@ -231,7 +262,16 @@ public final class ClusterSurvey {
     Map<String, Refused> sums = new HashMap<>();
     all(summaries, Summary::refusals)
         .forEach(one -> sums.merge(one.code() + " " + one.table(), one, Refused::plus));
-    return sums.values().stream().sorted(NodeReports.BY_URGENCY).limit(REFUSALS).toList();
+    return sums.values().stream().sorted(NodeReports.BY_URGENCY).toList();
+  }
+
+  /** The most urgent, and those of the tables on show. */
+  private static List<Refused> toShow(List<Refused> all, List<Table> tables) {
+    Set<String> names = tables.stream().map(Table::name).collect(toSet());
+    return Stream.concat(
+            all.stream().limit(REFUSALS),
+            all.stream().skip(REFUSALS).filter(one -> names.contains(one.table())))
+        .toList();
   }
 
   private static <A, T> Stream<T> all(List<A> answers, Function<A, List<T>> part) {

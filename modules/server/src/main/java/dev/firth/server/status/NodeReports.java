@@ -1,6 +1,7 @@
 package dev.firth.server.status;
 
 import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -63,7 +64,24 @@ public final class NodeReports {
       List<Handoff> handoffs,
       List<Damage> damage,
       List<WriteStats.Refused> refusals,
-      List<Departures.Departure> departures) {}
+      List<Departures.Departure> departures) {
+
+    /** Without the buckets that it still believes to be its own. */
+    Summary takenOver() {
+      ClusterStatus.Load was = requireNonNull(node.load());
+      ClusterStatus.Load idle =
+          new ClusterStatus.Load(was.cores(), was.fullness(), 0, 0, 0, was.bufferedBytes());
+      return new Summary(
+          new ClusterStatus.Node(node.name(), node.url(), node.state(), idle, node.storeOutage()),
+          source,
+          List.of(),
+          recentRates,
+          handoffs,
+          damage,
+          refusals,
+          departures);
+    }
+  }
 
   /** No copies are wanted of the histories of the sources that are {@code answering}. */
   record DetailQuestion(Set<String> tables, Set<Source> answering, long lastStep) {}
@@ -82,6 +100,10 @@ public final class NodeReports {
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private NodeStatus latest;
   private long latestAtMs;
+
+  /** When its last pause ended. The store is not to blame for the time before. */
+  private long wokeMs;
+
   private long cpuNs;
   private long cpuAtNs = System.nanoTime();
   private double cores;
@@ -93,6 +115,8 @@ public final class NodeReports {
     this.writes = writes;
     this.store = store;
     latest = node.status();
+    latestAtMs = loop.nowMs();
+    wokeMs = latestAtMs;
     source = new Source(latest.self().name(), loop.nonce());
     cpuNs = system.getProcessCpuTime();
     serve(SUMMARY, SummaryQuestion.class, this::summary);
@@ -120,6 +144,7 @@ public final class NodeReports {
 
   private NodeStatus fresh() {
     latest = node.status();
+    wokeMs = loop.nowMs() - latestAtMs > 2 * History.STEP_MS ? loop.nowMs() : wokeMs;
     latestAtMs = loop.nowMs();
     departures.observe(latest.members(), node.wallMs());
     return latest;
@@ -139,7 +164,10 @@ public final class NodeReports {
   private void sample() {
     scheduleSample();
     long step = (node.wallMs() + History.STEP_MS / 2) / History.STEP_MS;
-    List<TableLoad> tables = fresh().tables().stream().map(TableLoad::of).toList();
+    NodeStatus status = fresh();
+    // One that is not ready may have been taken over, and its rows may be visible.
+    List<TableLoad> tables =
+        status.ready() ? status.tables().stream().map(TableLoad::of).toList() : List.of();
     history.forgetFarFrom(step);
     history.record(new Sample(source, step, tables));
     if (!tables.isEmpty()) {
@@ -196,6 +224,7 @@ public final class NodeReports {
             .toList(),
         writes.refusals().stream()
             .filter(one -> !one.retry() || loop.wallMs() - one.atMs() < RETRIES_SHOWN_MS)
+            .filter(one -> TableLoad.matches(one.table(), question.filter()))
             .sorted(BY_URGENCY)
             .limit(SUMMARY_REFUSALS)
             .toList(),
@@ -203,7 +232,7 @@ public final class NodeReports {
   }
 
   private ClusterStatus.Node nodeOf(NodeStatus status) {
-    long outageMs = store.outageMs();
+    long outageMs = Math.min(store.outageMs(), loop.nowMs() - wokeMs);
     return new ClusterStatus.Node(
         status.self().name(),
         status.self().url(),

@@ -83,7 +83,7 @@ function showDamage({ damage }) {
 const refusalTone = (refusal, nowMs) =>
   nowMs - refusal.at_ms > RECENT_MS ? "quiet" : refusal.retry ? "warn" : "bad";
 
-function showRefusals({ refusals, at_ms: nowMs }) {
+function showRefusals({ refusals, refusal_count: count, at_ms: nowMs }) {
   const refusalRow = (refusal) =>
     row(
       cell("name", refusal.table || "(not known)"),
@@ -95,6 +95,9 @@ function showRefusals({ refusals, at_ms: nowMs }) {
       ),
     );
   fill("refusals", refusals.map(refusalRow), "None");
+  update(byId("refusal-count"), [
+    count > refusals.length ? `${refusals.length} of at least ${count}. Filter the tables to see others.` : "",
+  ]);
   byId("refusals-card").hidden = refusals.length === 0;
 }
 
@@ -165,7 +168,9 @@ function bucketMap(table) {
   return element("div", table.bucket_count > 128 ? "buckets dense" : "buckets", ...squares);
 }
 
-function showTables({ tables, refusals, table_count: count, catalog_read: catalogRead, at_ms: nowMs }, filter) {
+function showTables(cluster, filter) {
+  const { tables, refusals, table_count: count, lagging_count: lagging, catalog_read: catalogRead, at_ms: nowMs } = cluster;
+  const choice = lagging > tables.length ? `the busiest of ${lagging} that lag` : "any that lag, and the busiest";
   const refusalsOf = (table) =>
     refusals
       .filter((refusal) => refusal.table === table.name && !refusal.retry)
@@ -183,7 +188,7 @@ function showTables({ tables, refusals, table_count: count, catalog_read: catalo
   const none = filter ? `No table matches "${filter}"` : "No tables yet";
   fill("tables", byName.map(tableRow), catalogRead ? none : "Not known yet");
   update(byId("table-count"), [
-    count > tables.length ? `${tables.length} of ${count}: any that lag, and the busiest. ` : "",
+    count > tables.length ? `${tables.length} of ${count}: ${choice}. ` : "",
     catalogRead ? "" : "The catalog has not been read, so idle tables are missing.",
   ]);
 }
@@ -196,5 +201,5 @@ function showHandoffs({ handoffs }) {
       cell("number count", handoff.buckets),
       cell("number", seconds(handoff.duration_ms)),
     );
-  fill("handoffs", handoffs.slice(0, HANDOFFS).map(handoffRow), "None lately");
+  fill("handoffs", handoffs.slice(0, HANDOFFS).map(handoffRow), "None made by the nodes that answer");
 }

@@ -1,6 +1,6 @@
 // The card of imports.
 
-import { bar, cell, element, fill, row } from "./elements.js";
+import { bar, byId, cell, element, fill, row, update } from "./elements.js";
 
 /** Writes 1, 2, 3, 7 as "1-3, 7". */
 function ranges(numbers) {
@@ -15,8 +15,12 @@ function timeLeft(seconds) {
 }
 
 /** How long an import has left, or why it has stopped. */
-function importNews({ state, activity, missing, error, seconds_left, active_at }) {
-  const lines = state === "open" && missing.length ? [element("div", "quiet", `${ranges(missing)} missing`)] : [];
+function importNews({ state, activity, missing, error, seconds_left, active_at, bad_rows }) {
+  const lacks = missing.length === 1 ? `Part ${missing[0]} is missing` : `Parts ${ranges(missing)} are missing`;
+  const lines = state === "open" && missing.length ? [element("div", "quiet", lacks)] : [];
+  if (bad_rows) {
+    lines.push(element("div", "warn", `${bad_rows.toLocaleString()} bad ${bad_rows === 1 ? "row" : "rows"} set aside`));
+  }
   if (seconds_left != null) {
     lines.push(element("div", "", `About ${timeLeft(seconds_left)} left`));
   } else if (activity === "idle") {
@@ -29,7 +33,7 @@ function importNews({ state, activity, missing, error, seconds_left, active_at }
   return lines;
 }
 
-export function showImports({ imports }) {
+export function showImports({ imports, more }) {
   const tones = { open: "warn", committed: "good", aborted: "quiet" };
   const importRow = (one) =>
     row(
@@ -40,4 +44,5 @@ export function showImports({ imports }) {
       cell("details", ...importNews(one)),
     );
   fill("imports", imports.map(importRow), "None lately");
+  update(byId("more-imports"), [more ? `Only the latest ${imports.length}. Older ones may be open or failed.` : ""]);
 }
