@@ -2,11 +2,14 @@
 
 import contextlib
 import json
+import os
 import threading
 import time
 import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+from unittest import mock
 
 import pyarrow as pa
 import pytest
@@ -69,6 +72,11 @@ def commit_slowly(cluster: DevCluster, table: str, change: Callable[[Table], obj
 
 def numbers(cluster: DevCluster, table: str, rows: int) -> list[int]:
     return sorted(cluster.read(table, rows)["n"].to_pylist())
+
+
+def hold_of(cluster: DevCluster, table: str) -> Any:
+    key = f"{cluster.store['bucket']}/catalog/tables/{table.replace('.', '/')}"
+    return json.loads(cluster.filesystem().open_input_file(key).read())["table"]["hold"]
 
 
 def test_pyiceberg_appends_and_deletes_while_rows_stream(cluster: DevCluster, table: str) -> None:
@@ -194,10 +202,14 @@ def test_sparks_statements_keep_arriving_rows_or_are_refused(
     name = f"firth.{table}"
     with spark_session(cluster) as spark, streaming(cluster, table) as written:
         cluster.read(table, 3)
+        read = spark.table(name).localCheckpoint()
+        cluster.read(table, read.count() + 1)
+        eventually(lambda: hold_of(cluster, table).get("applications"), "the scan's report")
         with pytest.raises(Exception, match="may have arrived while it ran"):
-            spark.sql(f"INSERT OVERWRITE {name} SELECT * FROM {name} WHERE n > 0")
-        with pytest.raises(Exception, match="may have arrived while it ran"):
-            spark.table(name).where("n > 0").writeTo(name).overwritePartitions()
+            read.where("n > 0").writeTo(name).overwritePartitions()
+        for some_or_none in ("n > 0", "n < 0"):
+            with pytest.raises(Exception, match="may have arrived while it ran"):
+                read.where(some_or_none).write.insertInto(name, overwrite=True)
         spark.sql(f"UPDATE {name} SET n = -2 WHERE n = 0")
         spark.sql(
             f"MERGE INTO {name} t USING (SELECT 1 AS n) s ON t.n = s.n "
@@ -207,13 +219,46 @@ def test_sparks_statements_keep_arriving_rows_or_are_refused(
     assert numbers(cluster, table, len(written)) == [-2, -1, *written[2:]]
 
 
+def test_sparks_statements_remove_only_the_imported_rows_that_they_read(
+    cluster: DevCluster, table: str
+) -> None:
+    name = f"firth.{table}"
+    row = {"place": {"x": 1}, "tags": ["a"]}
+    cluster.catalog().create_table(table, pa.Table.from_pylist([{"n": 0, **row}]).schema)
+
+    def load(*values: int) -> None:
+        with (
+            mock.patch.dict(os.environ, cluster.environment()),
+            firth.Client(cluster.url) as client,
+        ):
+            job = client.bulk_import(str(uuid.uuid4()))
+            job.plan(table, 1, append=True)
+            job.write(0, pa.Table.from_pylist([{"n": n, **row} for n in values]))
+            job.commit()
+
+    with spark_session(cluster) as spark:
+        load(1, 2)
+        spark.sql(f"INSERT OVERWRITE {name} SELECT * FROM {name} WHERE n > 1")
+        read = spark.table(name).localCheckpoint()
+        load(3, 4)
+        spark.sql(f"DELETE FROM {name} WHERE n = 3")
+        load(5, 6)
+        spark.sql(f"UPDATE {name} SET tags = NULL")
+        with pytest.raises(Exception, match="may have arrived while it ran"):
+            read.write.insertInto(name, overwrite=True)
+        with pytest.raises(Exception, match="may have arrived while it ran"):
+            read.writeTo(name).createOrReplace()
+
+    assert numbers(cluster, table, 0) == [2, 4, 5, 6]
+
+
 def test_sparks_report_of_a_scan_for_a_change_holds_compaction_until_its_commit(
     cluster: DevCluster, table: str
 ) -> None:
     def held_s() -> float:
-        key = f"{cluster.store['bucket']}/catalog/tables/{table.replace('.', '/')}"
-        head = json.loads(cluster.filesystem().open_input_file(key).read())
-        return float(head["table"]["hold"]["until_ms"] / 1000 - time.time())
+        hold = hold_of(cluster, table)
+        ends = [hold["until_ms"], *(one["holds_until_ms"] for one in hold.get("applications", []))]
+        return float(max(ends) / 1000 - time.time())
 
     cluster.catalog().create_table(table, SCHEMA, properties=STREAMING)
     with spark_session(cluster) as spark, streaming(cluster, table):

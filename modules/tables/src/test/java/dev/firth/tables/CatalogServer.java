@@ -20,6 +20,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.jspecify.annotations.Nullable;
 
@@ -106,5 +108,12 @@ final class CatalogServer implements AutoCloseable {
 
   private static String decode(String text) {
     return URLDecoder.decode(text, UTF_8);
+  }
+
+  /** An overwrite that states that it has read the engine's current version. */
+  static OverwriteFiles overwrite(Table engine) {
+    return engine
+        .newOverwrite()
+        .set("firth.read-snapshot", Long.toString(engine.currentSnapshot().snapshotId()));
   }
 }

@@ -54,8 +54,7 @@ class EnginesFilesTest extends HistoryFixture {
   @Test
   void nothingIsCollectedOnTheWordOfAChangedList() {
     Table engine = engine();
-    engine
-        .newOverwrite()
+    CatalogServer.overwrite(engine)
         .overwriteByRowFilter(Expressions.alwaysTrue())
         .addFile(newFile())
         .commit();

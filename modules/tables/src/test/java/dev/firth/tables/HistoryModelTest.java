@@ -268,7 +268,7 @@ final class HistoryModelTest extends HistoryFixture {
     rows.removeAll(rowsOf(victim.location()));
     if (replace) {
       DataFile file = newFile();
-      engine.newOverwrite().deleteFile(victim).addFile(file).commit();
+      CatalogServer.overwrite(engine).deleteFile(victim).addFile(file).commit();
       rows.add(file.location());
     } else {
       engine.newDelete().deleteFile(victim).commit();

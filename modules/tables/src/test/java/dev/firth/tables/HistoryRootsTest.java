@@ -102,7 +102,7 @@ final class HistoryRootsTest extends HistoryFixture {
     table = cluster.create(1);
     stream(2);
     DataFile replaced = UpkeepTest.live(cluster).getFirst().file();
-    engine().newOverwrite().deleteFile(replaced).addFile(cluster.file(table, 1)).commit();
+    CatalogServer.overwrite(engine()).deleteFile(replaced).addFile(cluster.file(table, 1)).commit();
     engine().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
     editSnapshots(
         summary -> {

@@ -24,6 +24,7 @@ import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -65,6 +66,9 @@ final class Engine implements TableOperations {
 
   /** Runs once, when a commit has been built and is about to be sent. */
   Runnable beforeCommit = () -> {};
+
+  /** If positive, reports of scans are sent in the background after so long. */
+  long reportDelayMs;
 
   private final OneNode node;
   private TableMetadata current;
@@ -204,21 +208,39 @@ final class Engine implements TableOperations {
 
   /** Sends the part of Iceberg's scan report that the catalog reads. */
   void reportScanOf(int fieldId, Access access) {
-    reportScanOf(fieldId, access, Map.of());
+    report(Map.of("projected-field-ids", List.of(1, fieldId)), access);
   }
 
-  void reportScanOf(int fieldId, Access access, Map<String, String> metadata, String... columns) {
-    byte[] body =
-        Json.write(
-            Map.of(
-                "projected-field-ids",
-                List.of(1, fieldId),
-                "projected-field-names",
-                List.of(columns),
-                "metadata",
-                metadata));
+  /** Reports an application's query of the current version. */
+  void reportQuery(String application, int... fieldIds) {
+    report(
+        Map.of(
+            "snapshot-id",
+            table().currentSnapshot().snapshotId(),
+            "projected-field-ids",
+            fieldIds,
+            "metadata",
+            Map.of("app-id", application)),
+        Access.OPEN);
+  }
+
+  /** Reports the scan of a copy-on-write statement. */
+  void reportCopy(String application) {
+    IntStream columns = table().schema().columns().stream().mapToInt(Types.NestedField::fieldId);
+    reportQuery(
+        application,
+        IntStream.concat(columns, IntStream.of(MetadataColumns.FILE_PATH.fieldId())).toArray());
+  }
+
+  private void report(Map<String, Object> report, Access access) {
+    byte[] body = Json.write(report);
     List<String> path = List.of((TABLES + "/events/metrics").split("/"));
     ApiRequest request = new ApiRequest("POST", path, Map.of(), headers, body, access);
+    if (reportDelayMs > 0) {
+      var _ =
+          node.loop.sleep(reportDelayMs).thenCompose(_ -> node.tables.catalog().handle(request));
+      return;
+    }
     assertThat(node.loop.await(node.tables.catalog().handle(request)).status()).isEqualTo(204);
   }
 

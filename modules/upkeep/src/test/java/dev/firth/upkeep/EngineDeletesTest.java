@@ -13,7 +13,6 @@ import org.apache.iceberg.DeleteFiles;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Engines delete rows from a table that takes flushes, and is compacted every few of them. */
 class EngineDeletesTest {
@@ -45,19 +44,25 @@ class EngineDeletesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Statements share one hold, which the first commit ends",
-      withExceptions = AssertionError.class)
-  void compactionWaitsForTheLastOfTwoStatements() {
-    DataFile victim = flushes(7);
-    for (int statement = 0; statement < 2; statement++) {
-      engine.reportScanOf(MetadataColumns.FILE_PATH.fieldId(), Access.OPEN);
-    }
+  void compactionWaitsForTheLastOfTwoApplications() {
+    DataFile first = flushes(1);
+    DataFile second = flushes(6);
+    engine.reportCopy("one");
+    engine.reportCopy("two");
 
-    engine.table().newDelete().deleteFile(victim).commit();
+    engine.table().newDelete().set("app-id", "one").deleteFile(first).commit();
     flushes(100);
-
     assertThat(node.count("compactions")).isZero();
+
+    engine
+        .table()
+        .newDelete()
+        .set("app-id", "two")
+        .deleteFile(second)
+        .validateFilesExist()
+        .commit();
+    flushes(40);
+    assertThat(node.count("compactions")).isPositive();
   }
 
   @Test

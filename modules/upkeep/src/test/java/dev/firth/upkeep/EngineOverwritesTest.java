@@ -4,18 +4,16 @@ import static dev.firth.upkeep.OneNode.SELF;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.firth.runtime.Json;
-import dev.firth.runtime.api.Access;
 import dev.firth.tables.head.RewriteHold;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.SnapshotUpdate;
@@ -48,29 +46,100 @@ class EngineOverwritesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its commit is the same as that of TRUNCATE",
-      withExceptions = AssertionError.class)
   void anOverwriteThatWritesNothingRemovesNoRowThatArrivedWhileItRan() {
     flush(10);
-    var empty =
-        bySpark(engine.table().newOverwrite()).overwriteByRowFilter(Expressions.alwaysTrue());
+    for (int n = 11; n <= 12; n++) {
+      engine.reportQuery("job", 1);
+      var empty =
+          bySpark(engine.table().newOverwrite()).overwriteByRowFilter(Expressions.alwaysTrue());
+      flush(n);
+
+      assertThatThrownBy(empty::commit).hasMessageContaining(UNSEEN);
+    }
+    assertThat(engine.numbers()).containsExactly(10, 11, 12);
+  }
+
+  @Test
+  void anEarlierQueryStopsATruncationOnlyOnce() {
+    flush(10);
+    truncate();
+    engine.reportQuery("job", 1);
     flush(11);
 
-    var _ = catchThrowable(empty::commit);
+    assertThatThrownBy(this::truncate).hasMessageContaining("Run it again");
+    truncate();
 
-    assertThat(engine.numbers()).contains(11);
+    assertThat(engine.numbers()).isEmpty();
+  }
+
+  @Test
+  void aDeleteIsNotRefusedBecauseItsReportIsSlow() {
+    flush(10);
+    engine.reportQuery("job", 1);
+    flush(11);
+    engine.reportDelayMs = 1_000;
+    engine.reportQuery("job", 1);
+
+    truncate();
+
+    assertThat(engine.numbers()).isEmpty();
+  }
+
+  @Test
+  void aProgramRemovesNewRowsOnlyIfTheyAreInTheSnapshotThatItStates() throws IOException {
+    DataFile result = engine.upload("result", 1);
+    Supplier<OverwriteFiles> overwrite =
+        () ->
+            engine
+                .table()
+                .newOverwrite()
+                .overwriteByRowFilter(Expressions.alwaysTrue())
+                .addFile(result);
+    flush(10);
+    String first = Long.toString(engine.table().currentSnapshot().snapshotId());
+    flush(11);
+    String second = Long.toString(engine.table().currentSnapshot().snapshotId());
+
+    assertThatThrownBy(overwrite.get()::commit).hasMessageContaining(UNSEEN);
+    assertThatThrownBy(overwrite.get().set("firth.read-snapshot", first)::commit)
+        .hasMessageContaining(UNSEEN);
+    assertThat(engine.numbers()).containsExactly(10, 11);
+
+    overwrite.get().set("firth.read-snapshot", second).commit();
+    assertThat(engine.numbers()).containsExactly(0);
+  }
+
+  @Test
+  void twoStatementsOfOneApplicationBothCommit() throws IOException {
+    flush(9);
+    engine.reportQuery("job", 1);
+    List<DataFile> files = List.of(flush(10), flush(11));
+    plan("job");
+    plan("job");
+    IntStream.range(0, 100).forEach(i -> engine.reportQuery("dashboard " + i, 1));
+
+    for (DataFile file : files) {
+      bySpark(engine.table().newOverwrite())
+          .deleteFile(file)
+          .addFile(engine.upload("copy" + files.indexOf(file), 1))
+          .commit();
+    }
+
+    assertThat(engine.numbers()).containsExactly(0, 0, 9);
   }
 
   @Test
   void neitherAQueryNorAFinishedStatementOfItsApplicationVouchesForIt() throws IOException {
     DataFile planned = flush(10);
+    engine.reportQuery("job", 1);
     var whole = overwriteAll();
     flush(11);
     plan("job");
     bySpark(engine.table().newDelete()).deleteFile(planned).commit();
-    engine.reportScanOf(
-        MetadataColumns.FILE_PATH.fieldId(), Access.OPEN, Map.of("app-id", "job"), "_file");
+    engine.reportQuery(
+        "job",
+        MetadataColumns.FILE_PATH.fieldId(),
+        engine.table().schema().findField("_offset").fieldId());
 
     assertThatThrownBy(whole::commit).hasMessageContaining(UNSEEN);
   }
@@ -80,6 +149,8 @@ class EngineOverwritesTest {
       value = "A commit names its application, but not its statement",
       withExceptions = AssertionError.class)
   void aStatementThatItsApplicationIsStillRunningDoesNotVouchForIt() throws IOException {
+    flush(10);
+    engine.reportQuery("job", 1);
     var whole = overwriteAll();
     flush(11);
     plan("job");
@@ -88,14 +159,22 @@ class EngineOverwritesTest {
   }
 
   @Test
-  void anImportsFileCountsThoughItsOffsetsAreNull() throws IOException {
+  void aMergeThatOnlyInsertedDoesNotVouchForIt() throws IOException {
+    flush(10);
+    engine.reportQuery("job", 1);
+    flush(11);
+    plan("job");
+    bySpark(engine.table().newAppend()).appendFile(engine.upload("merged", 1)).commit();
+
+    assertThatThrownBy(overwriteAll()::commit).hasMessageContaining(UNSEEN);
+  }
+
+  @Test
+  void rowsThatArrivedCountWhenAnotherEngineHasCopiedThem() throws IOException {
     var whole = overwriteAll();
-    DataFile imported =
-        DataFiles.builder(engine.table().spec())
-            .copy(engine.upload("rows", 3))
-            .withPath(engine.table().location() + "/_imported/plan/0/a.parquet")
-            .build();
-    engine.table().newAppend().appendFile(imported).commit();
+    DataFile arrived = flush(11);
+    engine.table().newDelete().deleteFile(arrived).commit();
+    engine.table().newAppend().appendFile(engine.upload("copy", 3)).commit();
 
     assertThatThrownBy(whole::commit).hasMessageContaining(UNSEEN);
   }
@@ -127,6 +206,7 @@ class EngineOverwritesTest {
 
   @Test
   void aStatementThatOnlyAppendsEndsItsHoldAndAnotherAppendDoesNot() throws IOException {
+    flush(9);
     plan("job");
     engine.table().newAppend().appendFile(engine.upload("other", 1)).commit();
     IntStream.range(10, 40).forEach(this::flush);
@@ -139,7 +219,7 @@ class EngineOverwritesTest {
   }
 
   @Test
-  void aHoldOfAnEarlierReleaseHasNoPlans() {
+  void aHoldOfAnEarlierReleaseKnowsNoApplications() {
     byte[] stored = "{\"until_ms\":5,\"repaid_ms\":7}".getBytes(UTF_8);
     assertThat(Json.write(Json.read(stored, RewriteHold.class))).isEqualTo(stored);
   }
@@ -191,14 +271,12 @@ class EngineOverwritesTest {
     return update.set("spark.app.id", "job").set("app-id", "job");
   }
 
+  private void truncate() {
+    bySpark(engine.table().newDelete()).deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+  }
+
   private void plan(String application) {
-    engine.reportScanOf(
-        MetadataColumns.FILE_PATH.fieldId(),
-        Access.OPEN,
-        Map.of("app-id", application),
-        "n",
-        "_offset",
-        "_file");
+    engine.reportCopy(application);
   }
 
   private DataFile flush(int n) {

@@ -58,7 +58,7 @@ final class EngineCommit {
    * The slow part of a try. It is kept when another commit comes first, as doing it again would let
    * the next one come first too.
    */
-  private record Prepared(UUID table, List<Splice> roots, long readyMs) {}
+  private record Prepared(UUID table, List<Splice> roots, long imports, long readyMs) {}
 
   /**
    * What the engine sent.
@@ -88,7 +88,9 @@ final class EngineCommit {
   CompletableFuture<Head> run() {
     // Flushes are held only briefly for an engine's retry, so the files do not wait for the head.
     var _ = context.heads().cached(name).head().visible().map(table -> checkFiles(table.uuid()));
-    return read()
+    return statements
+        .awaitReports(name)
+        .thenCompose(_ -> read())
         .thenCompose(this::attempt)
         .exceptionallyCompose(this::refuseEveryCopy)
         .thenCompose(
@@ -120,12 +122,13 @@ final class EngineCommit {
     return (request.commit().addedSnapshots().isEmpty() ? Futures.done() : mender.mend(name, table))
         .thenCompose(_ -> prepare(head, table.uuid()))
         .thenApply(
-            roots ->
+            ready ->
                 new Change.Outside(
                     once,
                     table.uuid(),
                     request.json(),
-                    roots,
+                    ready.roots(),
+                    ready.imports(),
                     table.definition(),
                     waitingMs,
                     context.memoryBytes()))
@@ -191,27 +194,26 @@ final class EngineCommit {
         .exceptionally(_ -> null);
   }
 
-  private CompletableFuture<List<Splice>> prepare(Head head, UUID table) {
+  private CompletableFuture<Prepared> prepare(Head head, UUID table) {
     if (prepared != null && prepared.table().equals(table)) {
-      return completedFuture(prepared.roots());
+      return completedFuture(prepared);
     }
+    Head.Table found = TableCalls.visible(name, head);
     return checkFiles(table)
         .thenCompose(
-            _ ->
-                KeptPartitions.check(
-                    context,
-                    name,
-                    TableCalls.visible(name, head),
-                    request.commit().addedSnapshots()))
+            _ -> KeptPartitions.check(context, name, found, request.commit().addedSnapshots()))
         .thenCompose(
             _ ->
-                new RemovedFiles(context, name, TableCalls.visible(name, head))
-                    .check(request, statements.earliestStartMs()))
+                request.pyIceberg()
+                    ? new UnappliedDeletes(context, name, found)
+                        .check(request.commit().addedSnapshots())
+                    : UnseenRows.check(context, statements, name, found, request.commit()))
         .thenCompose(_ -> thinner.rootsFor(name, head, request.commit()))
         .thenApply(
             roots -> {
-              prepared = new Prepared(table, roots, context.loop().nowMs());
-              return roots;
+              prepared =
+                  new Prepared(table, roots, found.imported().count(), context.loop().nowMs());
+              return prepared;
             });
   }
 
@@ -266,7 +268,7 @@ final class EngineCommit {
                   case Rebase.Result.Refused _ -> failedFuture(conflict);
                   case Rebase.Result.Compacted _ ->
                       statements
-                          .hold(name, null)
+                          .hold(name)
                           .handle(
                               (_, _) -> {
                                 throw new FirthException(

@@ -2,8 +2,6 @@ package dev.firth.tables.catalog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
@@ -11,17 +9,19 @@ import dev.firth.runtime.api.ApiResponse;
 import dev.firth.tables.commit.Change;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
+import dev.firth.tables.head.Applications;
 import dev.firth.tables.head.Head;
+import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.RewriteHold;
 import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.apache.iceberg.CatalogProperties;
-import org.apache.iceberg.MetadataColumns;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Notices engines' statements that delete or update rows, and sets a {@link RewriteHold} for them.
+ * Records engines' scans, and sets a {@link RewriteHold} for statements that delete or update rows.
  *
  * <p>Iceberg's Java library checks for conflicts by itself, and gives up without a call to the
  * catalog. So the hold must be there first. Such a statement loads the table, and soon after
@@ -37,14 +37,12 @@ final class Statements {
   /** By then, compaction has merged what a table's last write left. */
   private static final long SETTLED_MS = 900_000;
 
-  /** Longer IDs of applications are not put in a head. */
-  private static final int MAX_ID_LENGTH = 256;
-
   private final Context context;
   private final Commits commits;
   private final long planningMs;
   private final long statementMs;
   private final long graceMs;
+  private final Map<TableName, CompletableFuture<Void>> reports = new HashMap<>();
 
   /** No statement can outlast the grace period, as its files may be gone. */
   Statements(Context context, Commits commits, long graceMs) {
@@ -71,7 +69,7 @@ final class Statements {
       return completedFuture(false);
     }
     CompletableFuture<Head> held =
-        commits.submit(name, new Change.Hold(table.uuid(), planningMs, true, null));
+        commits.submit(name, new Change.Hold(table.uuid(), planningMs, true));
     return Futures.within(context.loop(), WAIT_MS, "Holding compaction", held)
         .handle((_, error) -> error == null);
   }
@@ -82,12 +80,25 @@ final class Statements {
     if (!request.access().allows(Access.Scope.ADMIN, name)) {
       return completedFuture(Bodies.NO_CONTENT);
     }
-    return context
-        .loop()
-        .serve(() -> Bodies.parse(request))
-        .thenCompose(
-            report -> scansForChange(report) ? hold(name, application(report)) : Futures.done())
-        .thenApply(_ -> Bodies.NO_CONTENT);
+    CompletableFuture<Void> recorded =
+        context
+            .loop()
+            .serve(() -> ScanReport.of(Bodies.parse(request)))
+            .thenCompose(
+                report ->
+                    report.application() instanceof String application
+                        ? record(name, application, report)
+                        : report.namesFiles() ? hold(name) : Futures.done());
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(awaitReports(name), recorded).exceptionally(_ -> null);
+    reports.put(name, all);
+    var _ = all.thenRun(() -> reports.remove(name, all));
+    return recorded.thenApply(_ -> Bodies.NO_CONTENT);
+  }
+
+  /** Completes once the reports that this node has received are in the head, or have failed. */
+  CompletableFuture<Void> awaitReports(TableName name) {
+    return reports.getOrDefault(name, Futures.done());
   }
 
   /** No statement that is under way began before this time. */
@@ -96,7 +107,7 @@ final class Statements {
   }
 
   /** Holds rewrites until the statement commits. */
-  CompletableFuture<Void> hold(TableName name, @Nullable String application) {
+  CompletableFuture<Void> hold(TableName name) {
     return context
         .heads()
         .read(name)
@@ -106,8 +117,7 @@ final class Statements {
                 table.progress().buckets() == 0
                     ? Futures.done()
                     : commits
-                        .submit(
-                            name, new Change.Hold(table.uuid(), statementMs, false, application))
+                        .submit(name, new Change.Hold(table.uuid(), statementMs, false))
                         .thenAccept(_ -> {}));
   }
 
@@ -115,21 +125,40 @@ final class Statements {
     return request.headers().getOrDefault("x-client-version", "").startsWith("Apache Iceberg");
   }
 
-  /** Null unless the scan reads rows in order to copy them, which takes even their offsets. */
-  private static @Nullable String application(JsonNode report) {
-    boolean copies =
-        report
-            .path("projected-field-names")
-            .valueStream()
-            .anyMatch(column -> column.asText().equals(StreamLayout.OFFSET_COLUMN));
-    String id = report.path("metadata").path(CatalogProperties.APP_ID).textValue();
-    return !copies || id == null || id.length() > MAX_ID_LENGTH ? null : id;
+  CompletableFuture<Void> forgetLastScan(TableRef table, String application) {
+    return commits
+        .submit(table.name(), new Change.ForgetLastScan(table.uuid(), application))
+        .thenAccept(_ -> {});
   }
 
-  private static boolean scansForChange(JsonNode report) {
-    return report
-        .path("projected-field-ids")
-        .valueStream()
-        .anyMatch(id -> id.asInt() == MetadataColumns.FILE_PATH.fieldId());
+  private CompletableFuture<Void> record(TableName name, String application, ScanReport report) {
+    Heads heads = context.heads();
+    return heads
+        .read(name)
+        .thenApply(stored -> TableCalls.visible(name, stored.head()))
+        .thenCompose(
+            table ->
+                Futures.both(
+                    heads.definition(name, table),
+                    heads.checkpoint(name, table),
+                    (definition, checkpoint) ->
+                        record(
+                            name,
+                            table,
+                            new Applications.Scan(
+                                application,
+                                report.sequenceIn(checkpoint.append(table.history().tail())),
+                                report.copiesRowsOf(definition),
+                                report.namesFiles() && table.progress().buckets() > 0
+                                    ? statementMs
+                                    : 0,
+                                graceMs))));
+  }
+
+  private CompletableFuture<Void> record(TableName name, Head.Table table, Applications.Scan scan) {
+    Applications known = table.hold().applications();
+    return known.with(scan, context.loop().wallMs()).equals(known)
+        ? Futures.done()
+        : commits.submit(name, new Change.RecordScan(table.uuid(), scan)).thenAccept(_ -> {});
   }
 }

@@ -1,6 +1,7 @@
 package dev.firth.tables.commit;
 
 import dev.firth.tables.Definition;
+import dev.firth.tables.head.Waves;
 import dev.firth.tables.manifest.Entry;
 import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.Manifest;
@@ -9,8 +10,11 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.apache.iceberg.Snapshot;
 
 /** Reads what an engine's commit names. A file that is gone is a conflict, and no damage. */
 public final class EngineManifests {
@@ -44,6 +48,33 @@ public final class EngineManifests {
               });
           return found;
         });
+  }
+
+  /** One of the data files that a snapshot removes, if any passes the test. */
+  public CompletableFuture<Optional<Entry>> findRemoved(
+      Definition table, Snapshot snapshot, Predicate<Entry> test) {
+    return list(snapshot.manifestListLocation())
+        .thenApply(
+            all ->
+                all.stream()
+                    .filter(m -> m.snapshotId() == snapshot.snapshotId())
+                    .filter(m -> !m.deletes() && m.deleted().files() > 0)
+                    .toList())
+        .thenCompose(own -> Waves.flatMap(own, Waves.FILES, m -> findRemoved(table, m, test)))
+        .thenApply(found -> found.stream().findFirst());
+  }
+
+  private CompletableFuture<List<Entry>> findRemoved(
+      Definition table, Manifest manifest, Predicate<Entry> test) {
+    return changes(table, manifest)
+        .thenApply(
+            all ->
+                all.stream()
+                    .filter(one -> !one.added())
+                    .map(Changed::entry)
+                    .filter(test)
+                    .limit(1)
+                    .toList());
   }
 
   /** The parser runs off the loop. */

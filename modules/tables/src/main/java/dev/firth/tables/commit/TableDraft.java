@@ -294,13 +294,22 @@ final class TableDraft {
 
   /** Tells whether the hold has changed. */
   boolean hold(Change.Hold asked) {
-    RewriteHold before = hold;
-    hold =
-        asked.brief() ? hold.withBrief(nowMs, asked.ms()) : hold.withStatement(nowMs, asked.ms());
-    if (asked.application() != null) {
-      hold = hold.withPlan(asked.application(), history.lastSequence());
-    }
-    return !hold.equals(before);
+    return setHold(
+        asked.brief() ? hold.withBrief(nowMs, asked.ms()) : hold.withStatement(nowMs, asked.ms()));
+  }
+
+  boolean recordScan(Change.RecordScan change) {
+    return setHold(hold.with(hold.applications().with(change.scan(), nowMs)));
+  }
+
+  boolean forgetLastScan(Change.ForgetLastScan change) {
+    return setHold(hold.with(hold.applications().withoutLastScan(change.application())));
+  }
+
+  private boolean setHold(RewriteHold next) {
+    boolean changes = !next.equals(hold);
+    hold = next;
+    return changes;
   }
 
   void commitRebased(Change.Rebased commit) {
@@ -383,6 +392,11 @@ final class TableDraft {
     Metadata after = commit.apply(name, uploads.root(), before, progress, nowMs);
     boolean rolledBack =
         !after.lineage().containsAll(before.current().stream().map(Snap::id).toList());
+    if (rolledBack && outside.imports() != imported.count()) {
+      // A commit that replaces the table requires nothing of the main branch.
+      throw new FirthException(
+          ErrorCode.CONFLICT, "An import into " + name + " came first. Try again");
+    }
     MetadataSize.check(before, after, outside.memoryBytes());
     OldEntries old =
         new OldEntries(before, after, requireNonNullElse(soundFrom, before.sequence()));
@@ -436,11 +450,9 @@ final class TableDraft {
       mendAgain();
     }
     if (commit.changesRows()) {
-      hold = hold.ended().withoutPlansOf(commit.addedSnapshots());
-    } else if (commit.addedSnapshots().stream().anyMatch(hold::isOfLastPlanner)) {
-      // A MERGE that only inserts is committed as an append.
       hold = hold.ended();
     }
+    commit.addedSnapshots().forEach(one -> hold = hold.with(hold.applications().after(one)));
     manifests = null;
     history.replace(before, after, progress);
   }

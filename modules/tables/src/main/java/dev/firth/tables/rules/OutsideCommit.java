@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Snapshot;
@@ -67,12 +68,44 @@ public final class OutsideCommit {
 
   /** Whether it requires the main branch to be elsewhere than at this snapshot. */
   public boolean requiresOtherMain(long snapshotId) {
-    return request.requirements().stream()
+    return refsRequired()
         .anyMatch(
-            requirement ->
-                requirement instanceof UpdateRequirement.AssertRefSnapshotID ref
-                    && ref.refName().equals(SnapshotRef.MAIN_BRANCH)
+            ref ->
+                ref.refName().equals(SnapshotRef.MAIN_BRANCH)
                     && !Objects.equals(ref.snapshotId(), snapshotId));
+  }
+
+  /** Whether it sets the main branch wherever that is, as CREATE OR REPLACE TABLE does. */
+  public boolean replacesMain() {
+    return setsMain()
+        && refsRequired().noneMatch(ref -> ref.refName().equals(SnapshotRef.MAIN_BRANCH));
+  }
+
+  private Stream<UpdateRequirement.AssertRefSnapshotID> refsRequired() {
+    return request.requirements().stream()
+        .filter(UpdateRequirement.AssertRefSnapshotID.class::isInstance)
+        .map(UpdateRequirement.AssertRefSnapshotID.class::cast);
+  }
+
+  private boolean setsMain() {
+    return refsSet().contains(SnapshotRef.MAIN_BRANCH);
+  }
+
+  /** Whether it moves branches that it requires to exist, and the main one is not among them. */
+  public boolean onlyAdvancesSideBranches() {
+    List<String> existing =
+        refsRequired()
+            .filter(ref -> ref.snapshotId() != null)
+            .map(UpdateRequirement.AssertRefSnapshotID::refName)
+            .toList();
+    return !setsMain() && !refsSet().isEmpty() && existing.containsAll(refsSet());
+  }
+
+  private List<String> refsSet() {
+    return request.updates().stream()
+        .filter(MetadataUpdate.SetSnapshotRef.class::isInstance)
+        .map(update -> ((MetadataUpdate.SetSnapshotRef) update).name())
+        .toList();
   }
 
   /** Whether it may raise a streaming table's revision. */

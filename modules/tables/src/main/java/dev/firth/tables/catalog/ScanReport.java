@@ -1,0 +1,51 @@
+package dev.firth.tables.catalog;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.tables.Definition;
+import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Snap;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.types.TypeUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the catalog uses of Iceberg's report of a scan.
+ *
+ * @param application null if the engine gives none, or if the report is that of a commit
+ */
+record ScanReport(@Nullable String application, long snapshotId, Set<Integer> fieldIds) {
+  /** Longer IDs of applications are not put in a head. */
+  private static final int MAX_ID_LENGTH = 256;
+
+  static ScanReport of(JsonNode report) {
+    JsonNode fields = report.path("projected-field-ids");
+    String id = report.path("metadata").path(CatalogProperties.APP_ID).textValue();
+    return new ScanReport(
+        fields.isArray() && id != null && id.length() <= MAX_ID_LENGTH ? id : null,
+        report.path("snapshot-id").asLong(),
+        fields.valueStream().map(JsonNode::asInt).collect(Collectors.toSet()));
+  }
+
+  boolean namesFiles() {
+    return fieldIds.contains(MetadataColumns.FILE_PATH.fieldId());
+  }
+
+  /** Any schema counts, since a column may have been added while the scan was planned. */
+  boolean copiesRowsOf(Definition table) {
+    return namesFiles()
+        && table.schemas().values().stream()
+            .anyMatch(schema -> fieldIds.containsAll(TypeUtil.getProjectedIds(schema)));
+  }
+
+  /** The number of the version that was scanned, or 0 if that is no longer retained. */
+  long sequenceIn(Metadata metadata) {
+    return metadata.snapshots().stream()
+        .filter(snap -> snap.id() == snapshotId)
+        .mapToLong(Snap::sequence)
+        .findAny()
+        .orElse(0);
+  }
+}
