@@ -1,6 +1,7 @@
 package dev.firth.upkeep;
 
 import dev.firth.rows.StreamLayout;
+import dev.firth.rows.WriteRules;
 import dev.firth.store.Storage;
 import dev.firth.tables.Conditions;
 import dev.firth.tables.DataKey;
@@ -11,6 +12,7 @@ import dev.firth.tables.manifest.SoundBounds;
 import dev.firth.tables.rules.StreamRules;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,9 +25,11 @@ import java.util.stream.Stream;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +50,11 @@ final class ErasedRows {
 
   private final Schema columns;
   private final InclusiveMetricsEvaluator bounds;
+
+  /** The column with the originals of rescued rows, if the table has it. */
+  private final Types.@Nullable NestedField originals;
+
+  private final RescuedText rescued;
 
   ErasedRows(Definition table, List<Conditions.Term> terms, Erasure.Cut cut) {
     this.table = table;
@@ -80,6 +89,8 @@ final class ErasedRows {
         term ->
             tests.computeIfAbsent(term.fieldId(), id -> conditions.matcher(columns.findField(id))));
     this.bounds = new InclusiveMetricsEvaluator(columns, conditions.filter());
+    this.originals = table.schema().findField(WriteRules.BAD_ROW_COLUMN);
+    this.rescued = new RescuedText(columns, terms);
   }
 
   /**
@@ -91,6 +102,12 @@ final class ErasedRows {
     if (DataKey.parse(storage.uri(table.dataPrefix()), uri).isEmpty()
         && live.file().format() == FileFormat.PARQUET
         && storage.key(uri).isPresent()) {
+      return true;
+    }
+    if (originals != null
+        && new InclusiveMetricsEvaluator(
+                new Schema(originals), Expressions.notNull(originals.name()))
+            .eval(live.file())) {
       return true;
     }
     Entry entry = new Entry(0, live.sequence(), live.sequence(), live.file());
@@ -118,15 +135,50 @@ final class ErasedRows {
         .allMatch(one -> tests.getOrDefault(one.getKey(), _ -> true).test(one.getValue()));
   }
 
+  /** Whether a file whose rows have these values may have {@link #doubtfulIn doubtful} ones. */
+  boolean mayDoubt(Map<Integer, Object> constants) {
+    Map<Integer, Object> read = new HashMap<>(constants);
+    read.values().removeIf(RescuedText::isPlaceholder);
+    return originals != null && mayHave(read);
+  }
+
+  /** The rescued rows that meet the condition, or may do so by a value that could not be read. */
+  CompletableFuture<BitSet> doubtfulIn(ParquetObject file, long sequence) {
+    BitSet found = new BitSet();
+    if (originals == null) {
+      return CompletableFuture.completedFuture(found);
+    }
+    CompletableFuture<BitSet> doubtful =
+        file.scan(
+                new Schema(originals),
+                mapping,
+                originals.fieldId(),
+                file.positions(),
+                (text, position) -> found.set(position, rescued.mayMatch(text)))
+            .thenApply(_ -> found);
+    for (var test : tests.entrySet()) {
+      BiPredicate<@Nullable Object, Integer> passes =
+          (value, _) ->
+              (RescuedText.isPlaceholder(value) && isSent(test.getKey()))
+                  || test.getValue().test(value);
+      doubtful = doubtful.thenCompose(positions -> select(file, test.getKey(), positions, passes));
+    }
+    return doubtful.thenCompose(positions -> beforeCut(file, positions, sequence));
+  }
+
+  private boolean isSent(int fieldId) {
+    return !StreamLayout.isPosition(columns.findField(fieldId));
+  }
+
   /**
    * The positions of the rows in a file of this sequence number.
    *
-   * @param constants its partition's values, which pass {@link #mayHave}. Engines read them in
-   *     place of its columns.
+   * @param constants its partition's values. Engines read them in place of its columns.
    */
   CompletableFuture<BitSet> positionsIn(
       ParquetObject file, Map<Integer, Object> constants, long sequence) {
-    CompletableFuture<BitSet> matching = CompletableFuture.completedFuture(file.positions());
+    CompletableFuture<BitSet> matching =
+        CompletableFuture.completedFuture(mayHave(constants) ? file.positions() : new BitSet());
     for (var test : tests.entrySet()) {
       if (!constants.containsKey(test.getKey())) {
         matching =
@@ -136,13 +188,14 @@ final class ErasedRows {
                         file, test.getKey(), positions, (value, _) -> test.getValue().test(value)));
       }
     }
-    return sequence <= cutSequence || ends.isEmpty()
-        ? matching
-        : matching.thenCompose(positions -> beforeCut(file, positions));
+    return matching.thenCompose(positions -> beforeCut(file, positions, sequence));
   }
 
   /** After a doubling, bucket b + N goes on from the offset at which b ended. */
-  private CompletableFuture<BitSet> beforeCut(ParquetObject file, BitSet positions) {
+  private CompletableFuture<BitSet> beforeCut(ParquetObject file, BitSet positions, long sequence) {
+    if (sequence <= cutSequence || ends.isEmpty()) {
+      return CompletableFuture.completedFuture(positions);
+    }
     int bucketId = columns.findField(StreamLayout.BUCKET_COLUMN).fieldId();
     int offsetId = columns.findField(StreamLayout.OFFSET_COLUMN).fieldId();
     // One set for each bit of a bucket's number takes far less room than a number for each row.

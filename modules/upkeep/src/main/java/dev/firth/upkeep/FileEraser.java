@@ -93,6 +93,11 @@ final class FileEraser {
             file.hasPositionDeletes()
                 ? completedFuture(true)
                 : rows.positionsIn(file, Map.of(), Long.MAX_VALUE)
+                    .thenCompose(
+                        sure ->
+                            sure.isEmpty()
+                                ? rows.doubtfulIn(file, Long.MAX_VALUE)
+                                : completedFuture(sure))
                     .thenApply(positions -> !positions.isEmpty()));
   }
 
@@ -102,7 +107,7 @@ final class FileEraser {
     Definition table = job.table();
     DataFile data = live.file();
     Map<Integer, Object> constants = constants(table, data);
-    if (!rows.mayHave(constants)) {
+    if (!rows.mayHave(constants) && !rows.mayDoubt(constants)) {
       return completedFuture(Optional.empty());
     }
     boolean byEngine =
@@ -125,11 +130,29 @@ final class FileEraser {
                 .thenCompose(_ -> rows.positionsIn(file, constants, live.sequence()))
                 .thenCompose(
                     erased ->
-                        erased.isEmpty()
-                            ? completedFuture(Optional.empty())
-                            : deletedPositions(live, deletes)
-                                .thenCompose(deleted -> replace(job, live, file, erased, deleted))
-                                .thenApply(Optional::of)));
+                        rows.doubtfulIn(file, live.sequence())
+                            .thenCompose(
+                                doubtful ->
+                                    erased.isEmpty() && doubtful.isEmpty()
+                                        ? completedFuture(Optional.empty())
+                                        : deletedPositions(live, deletes)
+                                            .thenCompose(
+                                                deleted -> {
+                                                  requireNoDoubt(data, doubtful, erased, deleted);
+                                                  return replace(job, live, file, erased, deleted);
+                                                })
+                                            .thenApply(Optional::of))));
+  }
+
+  /** A doubtful row may as well be another's, so a person decides. */
+  private static void requireNoDoubt(
+      DataFile data, BitSet doubtful, BitSet erased, BitSet deleted) {
+    long count = doubtful.stream().filter(row -> !erased.get(row) && !deleted.get(row)).count();
+    if (count > 0) {
+      throw new ObstacleException(
+          "%s has %d rescued row(s) that may match by a value that could not be read. Look at their _bad_row, and delete them, as with an erasure of '_bad_reason is not null'"
+              .formatted(data.location(), count));
+    }
   }
 
   private CompletableFuture<Replaced> replace(

@@ -36,7 +36,6 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErasureTest {
   private static final long GRACE_MS = 600_000;
@@ -74,18 +73,33 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A rescued row matches only by the values that could be read",
-      withExceptions = AssertionError.class)
-  void aMalformedRowThatWasRescuedGoesToo() throws IOException {
+  void aMalformedRowThatMayMatchIsNamedUntilItIsGone() throws IOException {
     Engine engine = new Engine(node, "firth.bad-rows", "rescue");
     node.write(OneNode.SELF, "{'n': 0,, 'robot': 1, 'note': '" + SECRET + "'}");
-    assertThat(holders(engine)).isNotEmpty();
+    node.write(OneNode.SELF, "{'n': 1, 'robot': 0}");
 
     call("PUT", "e", "{'where': ['robot=1']}");
-    awaitState("e", "erased");
+    node.loop.advance(5 * GRACE_MS);
+    assertThat(call("GET", "e", "").path("obstacles").toString()).contains("1 rescued row");
+    assertThat(holders(engine)).isNotEmpty();
 
+    call("PUT", "bad", "{'where': ['_bad_reason is not null']}");
+    awaitState("e", "erased");
     assertThat(holders(engine)).isEmpty();
+    assertThat(engine.numbers()).containsExactly(1);
+  }
+
+  @Test
+  void rescuedRowsThatCannotMatchStayAndAreNoObstacle() {
+    Engine engine = new Engine(node, "firth.bad-rows", "rescue");
+    node.write(OneNode.SELF, "{'n': 5,, 'robot': 17}");
+    node.write(
+        OneNode.SELF, "{'n': 1, 'robot': 2, 'ts': 'soon'}\n{'n': 3, 'robot': 1, 'ts': 'soon'}");
+
+    call("PUT", "e", "{'where': ['robot=1']}");
+
+    assertThat(awaitState("e", "erased").path("rows").asLong()).isEqualTo(1);
+    assertThat(engine.rows()).hasSize(2);
   }
 
   @Test
