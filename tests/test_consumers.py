@@ -56,7 +56,8 @@ def test_a_stream_that_may_only_read_resumes_a_failed_batch(tmp_path: Path) -> N
             )
 
         def position() -> int | None:
-            with table.io.new_input(f"{table.location()}/_consumers/name-billing").open() as lease:
+            records = table.location().replace("/tables/", "/records/")
+            with table.io.new_input(f"{records}/_consumers/name-billing").open() as lease:
                 found = re.search(rb'"position":(\d+)', lease.read())
             return int(found[1]) if found else None
 

@@ -11,4 +11,21 @@ Naming the objects in the table's metadata, as statistics files, would protect t
 
 **Tests:** `LoadedFilesTest.theRecordOutlastsASearchForOrphansButNotAPurge`, `FileRecordsTest.aRecordInTheTablesFolderMovesOut`.
 
-**Still exposed,** from reading, once they are older than the search's limit of three days by default: a stopped stream's lease, erasures' records, and the files of an import that is still open.
+## Leases and erasures' records
+
+These had the same fault, and now lie under `records/<uuid>/` too (`RecordFolder`).
+
+| Option for what 0.4.0 stored | Verdict |
+|---|---|
+| Read both places for ever | A stopped stream's lease, which is the one that a search finds old enough, would stay exposed |
+| Move all tables' records at the upgrade | Two lists for every table before the first node serves |
+| **Move a folder before it is listed, or a record is taken for absent** | Chosen. Thinning lists the leases, so it moves them without any poll. |
+
+**Cost:** one more list each time that thinning reads the leases, and two for a new erasure. A moved lease's five days start again.
+
+**Tests:** `ConsumersTest.leasesOutlastASearchForOrphansByAListOfFiles`, and two on records in the table's folder in `ErasureFaultsTest`.
+
+## An open import's files stay exposed
+
+They become the table's data files, and engines, purges, erasures and users' policies on the store all expect those in its folder. To copy them there at the commit would double an import's writes, so we did not try it.
+A commit lists every part's objects first, and is refused if one is gone (`CommitChecksTest`). A loss therefore needs an import that is open for longer than the search's age limit, three days by default, and that commits between the search's plan and its deletes. Iceberg's own writers have the same limit.

@@ -208,7 +208,7 @@ class ErasureStoriesTest {
   }
 
   private String storedState() {
-    byte[] record = story.rig.store().peek("tables/" + story.table.ref().uuid() + "/_erasures/e");
+    byte[] record = story.rig.store().peek("records/" + story.table.ref().uuid() + "/_erasures/e");
     return record == null
         ? ""
         : Json.read(record, JsonNode.class).at("/stage/state").asText().toLowerCase(Locale.ROOT);

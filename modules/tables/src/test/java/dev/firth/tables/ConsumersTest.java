@@ -157,6 +157,24 @@ class ConsumersTest extends HistoryFixture {
   }
 
   @Test
+  void leasesOutlastASearchForOrphansByAListOfFiles() {
+    table = cluster.create(1, FEW_RECENT);
+    stream(7);
+    long old = current();
+    String folder = Keys.table(table.ref().uuid()) + "_consumers/";
+    cluster.store.putNow(
+        folder + "name-stopped-before-the-upgrade",
+        "{\"format\":1,\"nonce\":\"\",\"lease\":{\"seen\":[%d]}}".formatted(old).getBytes(UTF_8));
+    stream(20);
+    long place = poll("billing");
+
+    cluster.store.memory.delete(cluster.store.keys(folder)).join();
+    stream(30);
+
+    assertThat(retained()).contains(old, place);
+  }
+
+  @Test
   void badNamesAndOneConsumerTooManyAreRefused() {
     table = cluster.create(1);
     stream(1);

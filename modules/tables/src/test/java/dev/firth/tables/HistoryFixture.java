@@ -201,6 +201,6 @@ abstract class HistoryFixture {
   }
 
   List<String> leaseKeys() {
-    return cluster.store.keys(Keys.table(table.ref().uuid()) + "_consumers/");
+    return cluster.store.keys(Keys.records(table.ref().uuid()) + "_consumers/");
   }
 }

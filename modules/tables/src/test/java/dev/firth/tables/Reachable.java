@@ -66,7 +66,7 @@ final class Reachable {
     Set<String> reached = keys(cluster);
     Set<String> stems = reached.stream().map(Sidecars::stem).collect(Collectors.toSet());
     Set<String> stored = new TreeSet<>(cluster.store.keys("tables/"));
-    stored.removeIf(key -> key.endsWith("/_manifest-index.json") || key.contains("/_consumers/"));
+    stored.removeIf(key -> key.endsWith("/_manifest-index.json"));
     stored.removeIf(key -> stems.contains(Sidecars.stemOf(key)));
     assertThat(stored).isEqualTo(reached);
   }

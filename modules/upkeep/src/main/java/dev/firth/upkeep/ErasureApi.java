@@ -75,7 +75,11 @@ final class ErasureApi implements ApiHandler {
     private static Erasure.State state(Erasure erasure, ErasureMark mark) {
       return switch (erasure.stage().state()) {
         case REWRITING, EXPIRING ->
-            mark.sealed() == null ? Erasure.State.REWRITING : Erasure.State.EXPIRING;
+            mark.sealed() != null
+                    || (erasure.stage().clean() instanceof Erasure.Clean clean
+                        && clean.awaitsSeal(mark))
+                ? Erasure.State.EXPIRING
+                : Erasure.State.REWRITING;
         default -> erasure.stage().state();
       };
     }

@@ -4,29 +4,34 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.store.Blob;
 import dev.firth.store.Checksums;
 import dev.firth.store.Listed;
 import dev.firth.store.Stored;
 import dev.firth.store.Swap;
 import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.RecordFolder;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /** One table's {@link Erasure} records on the store. */
 final class ErasureRecords {
   private final Context context;
+  private final RecordFolder folder;
   private final String prefix;
   private final String witnesses;
 
   ErasureRecords(Context context, TableRef table) {
     this.context = context;
-    this.prefix = Keys.table(table.uuid()) + "_erasures/";
-    this.witnesses = Keys.table(table.uuid()) + "_expiries/";
+    this.folder = new RecordFolder(context.storage(), table.uuid(), "_erasures/");
+    this.prefix = folder.prefix();
+    this.witnesses = Keys.records(table.uuid()) + "_expiries/";
   }
 
   CompletableFuture<Erasure> read(String id) {
@@ -35,10 +40,7 @@ final class ErasureRecords {
 
   /** For an erasure that the head marks, whose record was therefore stored. */
   CompletableFuture<Erasure> readMarked(String id) {
-    return context
-        .storage()
-        .find(prefix + id)
-        .thenApply(found -> Stored.require(prefix + id, found, Erasure.class).value());
+    return find(id).thenApply(found -> Stored.require(prefix + id, found, Erasure.class).value());
   }
 
   /** Puts a closed record in the place of one that is damaged. */
@@ -65,15 +67,15 @@ final class ErasureRecords {
                     .anyMatch(one -> one.key().equals(key) && one.modifiedMs() <= storeMs));
   }
 
-  CompletableFuture<Void> deleteWitness(String id) {
-    return context.storage().delete(List.of(witnesses + id));
+  /** A move that was cut short may have left the open record, which has the condition. */
+  CompletableFuture<Void> deleteLeftovers(String id) {
+    return context.storage().delete(List.of(witnesses + id, folder.oldPrefix() + id));
   }
 
   /** The records that changed last, the latest first. */
   CompletableFuture<List<Erasure>> latest(int limit) {
-    return context
-        .storage()
-        .list(prefix)
+    return folder
+        .list()
         .thenApply(
             all ->
                 all.stream()
@@ -86,9 +88,9 @@ final class ErasureRecords {
 
   /** Answers with the record that has the ID, which may be an earlier one. */
   CompletableFuture<Erasure> create(Erasure erasure) {
-    return context
-        .storage()
-        .put(prefix + erasure.id(), Json.write(erasure))
+    return folder
+        .moveIn()
+        .thenCompose(_ -> context.storage().put(prefix + erasure.id(), Json.write(erasure)))
         .thenCompose(_ -> read(erasure.id()));
   }
 
@@ -114,10 +116,12 @@ final class ErasureRecords {
             });
   }
 
+  private CompletableFuture<Optional<Blob>> find(String id) {
+    return folder.read(prefix + id, context.storage()::find);
+  }
+
   private CompletableFuture<Stored<Erasure>> stored(String id) {
-    return context
-        .storage()
-        .find(prefix + id)
+    return find(id)
         .thenApply(
             found ->
                 found

@@ -14,6 +14,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
@@ -104,6 +105,7 @@ final class ConsumerCalls {
             table -> {
               Leases leases = new Leases(context, table.uuid());
               String key = leases.keyOfName(consumer);
+              request.audit().changing("end lease", name.toString(), List.of(consumer));
               recorded.remove(key);
               return leases.delete(key, Leases.Caller.of(request.access(), name));
             })

@@ -113,6 +113,7 @@ final class Draft {
           case Change.MarkErasure mark -> require(mark.table()).markErasure(mark);
           case Change.FenceErasures fence -> require(fence.table()).fenceErasures();
           case Change.SealErasure seal -> require(seal.table()).sealErasure(seal);
+          case Change.SealEarlierErasure seal -> require(seal.table()).sealEarlierErasure(seal);
           case Change.EraseHistory erase -> {
             require(erase.table()).eraseHistory(erase);
             yield fence(erase.table());

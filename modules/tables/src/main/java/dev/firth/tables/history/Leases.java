@@ -11,7 +11,7 @@ import dev.firth.store.Priority;
 import dev.firth.store.Storage;
 import dev.firth.store.Swap;
 import dev.firth.tables.commit.Context;
-import dev.firth.tables.head.Keys;
+import dev.firth.tables.head.RecordFolder;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -58,14 +58,14 @@ public final class Leases {
 
   private final Context context;
   private final Storage storage;
-  private final String folder;
+  private final RecordFolder folder;
   private final String named;
 
   public Leases(Context context, UUID table) {
     this.context = context;
     this.storage = context.storage().at(Priority.READER);
-    this.folder = Keys.table(table) + "_consumers/";
-    this.named = folder + "name-";
+    this.folder = new RecordFolder(storage, table, "_consumers/");
+    this.named = folder.prefix() + "name-";
   }
 
   /** The key of the lease of a consumer that has this name. */
@@ -80,7 +80,7 @@ public final class Leases {
 
   /** The key of the lease that the consumers without a name share if they have one token. */
   public String keyOfToken(String token) {
-    return folder + "token-" + UUID.nameUUIDFromBytes(token.getBytes(UTF_8));
+    return folder.prefix() + "token-" + UUID.nameUUIDFromBytes(token.getBytes(UTF_8));
   }
 
   /** Changes a lease, or creates it. Nothing is written if the change leaves it as it is. */
@@ -101,8 +101,7 @@ public final class Leases {
   }
 
   public CompletableFuture<List<Consumer>> consumers() {
-    return storage
-        .list(named)
+    return listNamed()
         .thenApply(
             all ->
                 all.stream()
@@ -115,8 +114,8 @@ public final class Leases {
    * table's age limit, and the least recently changed of too many without a name.
    */
   CompletableFuture<List<Lease>> pruneAndRead(long horizonMs) {
-    return storage
-        .list(folder)
+    return folder
+        .list()
         .thenCompose(
             listed -> {
               List<String> live = new ArrayList<>();
@@ -165,8 +164,7 @@ public final class Leases {
   }
 
   private CompletableFuture<Void> requireRoom(String key, Caller caller) {
-    return storage
-        .list(named)
+    return listNamed()
         .thenCompose(
             all -> {
               List<String> others =
@@ -196,7 +194,13 @@ public final class Leases {
 
   /** A read by range skips the checksum, so that a corrupt lease has an ETag and is replaced. */
   private CompletableFuture<Optional<Blob>> read(String key) {
-    return storage.getRange(key, 0, MAX_BYTES);
+    return folder.read(key, _ -> storage.getRange(key, 0, MAX_BYTES));
+  }
+
+  private CompletableFuture<List<Listed>> listNamed() {
+    return folder
+        .list()
+        .thenApply(all -> all.stream().filter(one -> one.key().startsWith(named)).toList());
   }
 
   private static Lease parse(Optional<Blob> found) {
