@@ -140,14 +140,15 @@ def test_a_change_is_logged_before_it_is_made_and_with_its_outcome(secured: Secu
         send("POST", f"{space}/tables/t", commit % b'{"a": "b"}'),
         send("PUT", "/api/tables/audit.t/erasures/e", {"where": ["nothing=1"]}),
         send("DELETE", "/api/access/revocations/key/nobody"),
+        send("DELETE", f"{space}/tables/t/consumers/job"),
         send("DELETE", space),
         send("DELETE", f"{space}/tables/t?purgeRequested=true"),
     ]
 
-    assert statuses == [200, 200, 200, 200, 400, 400, 200, 400, 200, 409, 204]
+    assert statuses == [200, 200, 200, 200, 400, 400, 200, 400, 200, 204, 409, 204]
     logs = "".join(log.read_text() for log in secured.folder.glob("**/logs/node-*.log"))
     lines = [json.loads(line) for line in re.findall('AuditLog - (.*"audited".*)', logs)]
-    assert [line["outcome"] for line in lines[::2]] == ["begun"] * 8
+    assert [line["outcome"] for line in lines[::2]] == ["begun"] * 9
     assert [[*line.values()][:-2] for line in lines[1::2]] == [
         ["create namespace", "audit", "done"],
         ["update namespace", "audit", "done"],
@@ -155,6 +156,7 @@ def test_a_change_is_logged_before_it_is_made_and_with_its_outcome(secured: Secu
         ["update table", "audit.t", ["set-properties"], "done"],
         ["erase", "audit.t", ["e"], "refused"],
         ["undo revocation", "key nobody", "done"],
+        ["end lease", "audit.t", ["job"], "done"],
         ["drop namespace", "audit", "refused"],
         ["drop table", "audit.t", ["purge"], "done"],
     ]

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.runtime.api.Access;
+import dev.firth.store.Listed;
+import dev.firth.tables.head.Keys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import org.apache.iceberg.DeleteFiles;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Engines delete rows from a table that takes flushes, and is compacted every few of them. */
 class EngineDeletesTest {
@@ -134,6 +137,42 @@ class EngineDeletesTest {
         .containsKey("firth.offsets");
     expected.removeFirst();
     assertThat(engine.numbers()).isEqualTo(expected);
+  }
+
+  @Test
+  void theManifestsOfAStaleDeleteAreCollected() {
+    DataFile victim = flushes(2);
+    String folder = Keys.table(engine.table().uuid()) + "metadata/";
+    engine.headers = PYTHON;
+    List<Listed> written = new ArrayList<>();
+    engine.beforeCommit =
+        () -> {
+          written.addAll(node.loop.await(node.storage.list(folder)));
+          flushes(3);
+        };
+
+    engine.table().newDelete().deleteFile(victim).deleteWith(_ -> {}).commit();
+    node.loop.advance(3 * HOUR_MS);
+
+    assertThat(written).isNotEmpty();
+    assertThat(node.loop.await(node.storage.list(folder))).isEmpty();
+    expected.removeFirst();
+    assertThat(engine.numbers()).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A statement reports several scans, and none says whose it is",
+      withExceptions = AssertionError.class)
+  void compactionWaitsForTheLastOfTwoStatementsOfOneApplication() {
+    DataFile victim = flushes(7);
+    engine.reportCopy("job");
+    engine.reportCopy("job");
+
+    engine.table().newDelete().set("app-id", "job").deleteFile(victim).commit();
+    flushes(100);
+
+    assertThat(node.count("compactions")).isZero();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.firth.upkeep.OneNode.SELF;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.firth.runtime.Json;
 import dev.firth.tables.head.RewriteHold;
@@ -188,6 +189,22 @@ class EngineOverwritesTest {
     overwriteAll().commit();
 
     assertThat(engine.numbers()).containsExactly(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only retained versions tell how old a file is",
+      withExceptions = AssertionError.class)
+  void oldRowsCanBeOverwrittenThoughTheirVersionsHaveExpired() throws IOException {
+    engine.table().updateProperties().set("history.expire.max-snapshot-age-ms", "60000").commit();
+    DataFile old = flush(10);
+    node.loop.advance(2 * HOUR_MS);
+    IntStream.range(11, 14).forEach(this::flush);
+    node.loop.advance(HOUR_MS / 2);
+    var backfill =
+        bySpark(engine.table().newOverwrite()).deleteFile(old).addFile(engine.upload("again", 1));
+
+    assertThat(catchThrowable(backfill::commit)).isNull();
   }
 
   @Test

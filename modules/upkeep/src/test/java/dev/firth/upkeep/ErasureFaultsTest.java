@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.store.Damage;
 import dev.firth.store.Listed;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
@@ -107,6 +109,29 @@ class ErasureFaultsTest {
     node.store.delete(List.of(recordKey())).join();
 
     assertThat(call(node, "PUT", "e", ROBOT_1).path("state").asText()).isEqualTo("erased");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aRollbackWhileItWritesAManifestLosesNoDeleteAndLeavesNoRow(int manifest) throws IOException {
+    DataFile file = engine.upload("a", 6);
+    engine.table().newAppend().appendFile(file).commit();
+    engine.deletePosition(file, 3);
+    long before = engine.table().currentSnapshot().snapshotId();
+    AtomicInteger puts = new AtomicInteger();
+    CompletableFuture<Void> reached = new CompletableFuture<>();
+    node.manifestPuts =
+        () ->
+            puts.incrementAndGet() == manifest && reached.complete(null)
+                ? node.loop.sleep(5_000)
+                : Futures.done();
+    call(node, "PUT", "e", ROBOT_1);
+
+    node.loop.await(reached);
+    engine.change(table -> table.setBranchSnapshot(before, "main"));
+
+    awaitState(node, "e", "erased");
+    assertThat(engine.numbers()).containsExactly(0, 2, 5);
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.store.Listed;
 import dev.firth.tables.Flush;
+import io.netty.buffer.Unpooled;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -87,6 +88,31 @@ class ErasureTest {
     awaitState("e", "erased");
     assertThat(holders(engine)).isEmpty();
     assertThat(engine.numbers()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDamagedEarlierVersionLeavesNoRowBehind(boolean lost) throws IOException {
+    Engine engine = new Engine(node);
+    for (int i = 0; i < 4; i++) {
+      writePair(SECRET);
+    }
+    String list =
+        node.storage.key(engine.table().currentSnapshot().manifestListLocation()).orElseThrow();
+    call("PUT", "e", "{'where': ['note=" + SECRET + "']}");
+    awaitState("e", "expiring");
+    node.store.delete(List.of(list)).join();
+    if (!lost) {
+      node.store.put(list, Unpooled.wrappedBuffer(new byte[10])).join();
+    }
+
+    node.loop.advance(20 * GRACE_MS);
+    assertThat(call("GET", "e", "").path("state").asText()).isEqualTo(lost ? "erased" : "deleting");
+    node.store.delete(List.of(list)).join();
+
+    awaitState("e", "erased");
+    assertThat(holders(engine)).isEmpty();
+    assertThat(engine.numbers()).containsExactly(1, 3, 5, 7);
   }
 
   @Test

@@ -23,12 +23,14 @@ import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.Tables;
+import dev.firth.tables.head.Keys;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.upkeep.Upkeep.Standing;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Request;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.lang.reflect.InvocationHandler;
@@ -53,7 +55,7 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   final ManualLoop loop = new ManualLoop(1, 1_700_000_000_000L);
 
   final MemoryStore store = new MemoryStore(() -> loop.wallMs() + this.storeClockAheadMs);
-  final Storage storage = new Storage(loop, withSlowDataReads());
+  final Storage storage = new Storage(loop, withDelays());
   final Map<String, Standing> standings = new HashMap<>();
   final Tables tables;
   final Upkeep upkeep;
@@ -74,6 +76,9 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   /** A read of an engine's data file waits for what this gives. */
   Supplier<CompletableFuture<Void>> dataReads = Futures::done;
 
+  /** So does a put of a manifest. */
+  Supplier<CompletableFuture<Void>> manifestPuts = Futures::done;
+
   private final ByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
 
   OneNode(long graceMs) {
@@ -93,16 +98,28 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
     upkeep.start();
   }
 
-  private Store withSlowDataReads() {
+  private Store withDelays() {
     InvocationHandler handler =
         (_, method, arguments) ->
-            method.getName().equals("getRange")
-                    && arguments[0] instanceof String key
-                    && key.contains("/data/")
-                ? dataReads
-                    .get()
-                    .thenCompose(_ -> store.getRange(key, (long) arguments[1], (int) arguments[2]))
-                : method.invoke(store, arguments);
+            switch (method.getName()) {
+              case String name
+                  when name.equals("getRange")
+                      && arguments[0] instanceof String key
+                      && key.contains("/data/") ->
+                  dataReads
+                      .get()
+                      .thenCompose(
+                          _ -> store.getRange(key, (long) arguments[1], (int) arguments[2]));
+              case String name
+                  when name.equals("putIf")
+                      && arguments[0] instanceof String key
+                      && key.endsWith(Keys.MANIFEST) ->
+                  manifestPuts
+                      .get()
+                      .thenCompose(
+                          _ -> store.putIf(key, (String) arguments[1], (ByteBuf) arguments[2]));
+              default -> method.invoke(store, arguments);
+            };
     return (Store)
         Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Store.class}, handler);
   }

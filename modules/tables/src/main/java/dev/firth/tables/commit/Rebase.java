@@ -4,12 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
 import dev.firth.tables.Definition;
 import dev.firth.tables.head.Ancestry;
 import dev.firth.tables.head.Contents;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
+import dev.firth.tables.head.Released;
 import dev.firth.tables.head.Waves;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
@@ -139,6 +141,16 @@ public final class Rebase {
             .allMatch(snap -> snap.own() && !snap.changesRows() && !snap.isRoot());
   }
 
+  /**
+   * No version names the engine's own manifests, so nothing else would lead the collector there.
+   */
+  private CompletableFuture<Result> releaseLists(Head.Table table, Head made) {
+    String key = Keys.meta(table.uuid(), made.counter(), context.loop().nonce(), Keys.RELEASED);
+    Released note = Released.lists(snapshots.stream().map(Snapshot::manifestListLocation).toList());
+    return Futures.orLog(context.storage().put(key, Json.write(note)), "Writing " + key)
+        .thenApply(_ -> new Result.Made(made));
+  }
+
   /** The ID of the engine's last snapshot that appends, or of its last that does not. */
   private long lastId(boolean appends) {
     return snapshots.reversed().stream()
@@ -199,7 +211,7 @@ public final class Rebase {
                   changes.properties());
           return commits
               .submit(name, change)
-              .<Result>thenApply(Result.Made::new)
+              .thenCompose(made -> releaseLists(table, made))
               .exceptionallyCompose(
                   error ->
                       Futures.cause(error) instanceof FirthException e

@@ -20,6 +20,10 @@ public record Released(int format, List<String> merged, List<String> changed, Li
     return new Released(FORMAT, List.of(), List.of(), uris);
   }
 
+  public static Released lists(List<String> uris) {
+    return new Released(FORMAT, uris, List.of(), List.of());
+  }
+
   /**
    * What is released when metadata loses snapshots. A snapshot whose child kept all its manifests
    * needs no note, since the last holder of anything to expire has no such child.
