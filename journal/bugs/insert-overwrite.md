@@ -58,6 +58,8 @@ That refusal is a 400, since the library would repeat a 409 by itself and then g
 
 The same test had a `MERGE` that only inserted vouch for a later overwrite, so an append now uses up a scan too. It also found the second of one application's two statements refused, so each scan now counts by itself.
 
+It also found old partitions refused after an expiry, since only retained versions told how old a file is. A root now keeps the numbers and times of up to six versions that it replaces (`VersionTimes`).
+
 **A wrong guess.** The Spark test expected every overwrite beside a stream to be refused. One that saw no new version while it ran now rightly commits, so the test waits for rows between the read and the write.
 
 **Tests:** `EngineOverwritesTest`, `OverwritesOfImportsTest`, and `test_sparks_statements_remove_only_the_imported_rows_that_they_read`.

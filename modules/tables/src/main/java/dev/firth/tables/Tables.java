@@ -77,7 +77,7 @@ public final class Tables {
             memoryBytes,
             this::thin);
     commits = new Commits(context, peers);
-    thinner = new Thinner(context, commits);
+    thinner = new Thinner(context, commits, graceMs);
     erasures = new TableErasures(context, commits, thinner);
     BoundsMender mender = new BoundsMender(context, commits);
     catalog =

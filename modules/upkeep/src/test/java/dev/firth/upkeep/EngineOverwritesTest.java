@@ -4,7 +4,6 @@ import static dev.firth.upkeep.OneNode.SELF;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.firth.runtime.Json;
 import dev.firth.tables.head.RewriteHold;
@@ -192,19 +191,22 @@ class EngineOverwritesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only retained versions tell how old a file is",
-      withExceptions = AssertionError.class)
   void oldRowsCanBeOverwrittenThoughTheirVersionsHaveExpired() throws IOException {
     engine.table().updateProperties().set("history.expire.max-snapshot-age-ms", "60000").commit();
     DataFile old = flush(10);
     node.loop.advance(2 * HOUR_MS);
-    IntStream.range(11, 14).forEach(this::flush);
-    node.loop.advance(HOUR_MS / 2);
-    var backfill =
-        bySpark(engine.table().newOverwrite()).deleteFile(old).addFile(engine.upload("again", 1));
+    DataFile recent = flush(11);
+    for (int n = 12; n < 15; n++) {
+      node.loop.advance(HOUR_MS / 6);
+      flush(n);
+    }
+    DataFile again = engine.upload("again", 1);
 
-    assertThat(catchThrowable(backfill::commit)).isNull();
+    assertThatThrownBy(engine.table().newOverwrite().deleteFile(recent).addFile(again)::commit)
+        .hasMessageContaining(UNSEEN);
+    engine.table().newOverwrite().deleteFile(old).addFile(again).commit();
+
+    assertThat(engine.numbers()).containsExactly(0, 11, 12, 13, 14);
   }
 
   @Test

@@ -37,6 +37,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErasureTest {
   private static final long GRACE_MS = 600_000;
@@ -94,6 +95,28 @@ class ErasureTest {
   @ValueSource(booleans = {true, false})
   void aDamagedEarlierVersionLeavesNoRowBehind(boolean lost) throws IOException {
     Engine engine = new Engine(node);
+    String list = eraseBesideADamagedList(engine, lost);
+    assertThat(call("GET", "e", "").path("state").asText()).isEqualTo(lost ? "erased" : "deleting");
+
+    node.store.delete(List.of(list)).join();
+
+    awaitState("e", "erased");
+    assertThat(holders(engine)).isEmpty();
+    assertThat(engine.numbers()).containsExactly(1, 3, 5, 7);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the collector reads the list",
+      withExceptions = AssertionError.class)
+  void aCorruptListOfAnExpiredVersionIsNamed() {
+    String list = eraseBesideADamagedList(new Engine(node), false);
+
+    assertThat(call("GET", "e", "").path("obstacles").toString()).contains(list);
+  }
+
+  /** Returns the list's key. */
+  private String eraseBesideADamagedList(Engine engine, boolean lost) {
     for (int i = 0; i < 4; i++) {
       writePair(SECRET);
     }
@@ -107,12 +130,7 @@ class ErasureTest {
     }
 
     node.loop.advance(20 * GRACE_MS);
-    assertThat(call("GET", "e", "").path("state").asText()).isEqualTo(lost ? "erased" : "deleting");
-    node.store.delete(List.of(list)).join();
-
-    awaitState("e", "erased");
-    assertThat(holders(engine)).isEmpty();
-    assertThat(engine.numbers()).containsExactly(1, 3, 5, 7);
+    return list;
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Snap;
 import dev.firth.tables.head.Waves;
+import dev.firth.tables.history.VersionTimes;
 import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -126,15 +127,13 @@ final class UnseenRows {
   private long certainlySeen(Snapshot snapshot, Optional<Application> application) {
     String stated =
         requireNonNullElse(snapshot.summary(), Map.<String, String>of()).get(READ_SNAPSHOT);
-    long earliestStartMs = statements.earliestStartMs();
+    long old = VersionTimes.sequenceAt(metadata.snapshots(), statements.earliestStartMs());
     Stream<Snap> versions =
-        Stream.concat(
-            metadata.snapshots().stream().takeWhile(one -> one.timestampMs() <= earliestStartMs),
-            metadata.snapshots().stream().filter(one -> Long.toString(one.id()).equals(stated)));
+        metadata.snapshots().stream().filter(one -> Long.toString(one.id()).equals(stated));
     Stream<Long> scanned =
         application.stream()
             .flatMap(one -> Stream.concat(Stream.of(one.oldest()), one.copies().stream()));
-    return Stream.concat(versions.map(Snap::sequence), scanned).reduce(0L, Math::max);
+    return Stream.concat(versions.map(Snap::sequence), scanned).reduce(old, Math::max);
   }
 
   /** Once rows have arrived, any newer file may hold them, since engines copy rows too. */

@@ -46,9 +46,11 @@ final class Joiner {
   private final Context context;
   private final Definition table;
   private final long deadline;
+  private final long graceMs;
   private final List<Snap> made = new ArrayList<>();
 
-  Joiner(Context context, Definition table, long deadline) {
+  Joiner(Context context, Definition table, long deadline, long graceMs) {
+    this.graceMs = graceMs;
     this.context = context;
     this.table = table;
     this.deadline = deadline;
@@ -59,7 +61,7 @@ final class Joiner {
     Snap earlierRoot = gap.before() == null ? earlierRoot(gap, history) : null;
     CompletableFuture<Stored> last =
         gap.before() == null
-            ? root(gap, earlierRoot)
+            ? root(gap, earlierRoot, new Ancestry(history).before(gap.after(), Set.of()))
             : read(gap.before())
                 .thenCompose(base -> joinAppends(base, gap.mixed()))
                 .thenCompose(base -> joinCompactions(base, gap.mixed()))
@@ -97,7 +99,7 @@ final class Joiner {
    * <p>Readers of appends apply no delete files. If it has any, an overwrite that changes nothing
    * follows it, so that a stream stops as it would have stopped at the statements that wrote them.
    */
-  private CompletableFuture<Stored> root(Gap gap, @Nullable Snap earlierRoot) {
+  private CompletableFuture<Stored> root(Gap gap, @Nullable Snap earlierRoot, List<Snap> expiring) {
     Snap after = gap.after();
     NewSnapshot root = new NewSnapshot(context, table, deadline, after.sequence() - 1);
     NewSnapshot.Copy copy =
@@ -109,6 +111,7 @@ final class Joiner {
     boolean parentKnown = !gap.snapshots().isEmpty();
     Snap like = after.appends() && parentKnown ? gap.snapshots().getLast() : after;
     Map<String, String> summary = summary(DataOperations.APPEND, Snap.ROOT, like);
+    summary.putAll(VersionTimes.summary(expiring, graceMs));
     if (after.appends() && !parentKnown) {
       summary.remove(Progress.OFFSETS);
     }

@@ -37,9 +37,11 @@ public final class Thinner {
 
   private final Context context;
   private final Commits commits;
+  private final long graceMs;
   private final Map<TableName, CompletableFuture<Void>> running = new HashMap<>();
 
-  public Thinner(Context context, Commits commits) {
+  public Thinner(Context context, Commits commits, long graceMs) {
+    this.graceMs = graceMs;
     this.context = context;
     this.commits = commits;
   }
@@ -89,7 +91,7 @@ public final class Thinner {
 
   CompletableFuture<Splice> splice(Head head, Definition table, Metadata history, Gap gap) {
     long deadline = head.counter() + Keys.leaseFor(files(gap));
-    return new Joiner(context, table, deadline).close(gap, history);
+    return new Joiner(context, table, deadline, graceMs).close(gap, history);
   }
 
   /** Tries each gap once, so that one with a damaged manifest does not hold up the others. */
