@@ -159,3 +159,20 @@ def test_a_stored_frame_is_not_refused_once_a_new_column_gives_its_nan_another_m
     writer = client.spooled_writer(table, tmp_path / "copy")
     writer.flush()
     assert not list(writer.refused())
+
+
+def test_nan_in_a_cell_means_the_same_under_a_former_name(
+    cluster: DevCluster, client: firth.Client, table: str, tmp_path: Path
+) -> None:
+    pose = pa.struct([("floors", pa.list_(pa.int64()))])
+    client.create_table(table, pa.schema({"robot": pa.string(), "pose": pose}), key="robot")
+    frame = pd.DataFrame([{"robot": "r", "pose": {"floors": [1, math.nan]}}])
+    with offline(table, tmp_path) as writer:
+        writer.write(frame)
+    with cluster.catalog().load_table(table).update_schema() as update:
+        update.rename_column("pose.floors", "levels").rename_column("pose", "place")
+
+    client.spooled_writer(table, tmp_path).flush()
+    client.writer(table).write(frame).result()
+
+    assert cluster.read(table, 2)["place"].to_pylist() == [{"levels": [1, None]}] * 2

@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from firth import _gaps
 from firth._errors import invalid
+from firth._schemas import former_names
 
 _PERIOD = "pandas.period"
 
@@ -65,15 +66,15 @@ def _require_no_periods(schema: pa.Schema) -> None:
 
 
 def _types(fields: Iterable[pa.Field], prefix: str = "") -> Iterator[tuple[str, pa.DataType]]:
-    """The type at each path, at any depth."""
+    """The type at each path, at any depth, and also by former names."""
     for field in fields:
-        path, kind = prefix + field.name, field.type
-        kind = kind.value_type if pa.types.is_dictionary(kind) else kind
-        yield path, kind
+        kind = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
         children = [kind.field(n) for n in range(kind.num_fields)]
         if not pa.types.is_struct(kind):
             children = [child.with_name("element") for child in children]
-        yield from _types(children, f"{path}.")
+        for name in field.name, *former_names(field):
+            yield prefix + name, kind
+            yield from _types(children, f"{prefix}{name}.")
 
 
 def _from_arrow(rows: Any) -> pa.Table | None:

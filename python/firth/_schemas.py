@@ -74,7 +74,8 @@ def field_id(field: pa.Field) -> int:
 
 def former_names(field: pa.Field) -> list[str]:
     """The names by which writers may still fill a column that has been renamed."""
-    return list(json.loads((field.metadata or {}).get(_FORMER_NAMES, "[]")))
+    names = (field.metadata or {}).get(_FORMER_NAMES)
+    return list(json.loads(names)) if names else []
 
 
 def _arrow_type(kind: str | Mapping[str, Any], ids: bool) -> pa.DataType:
