@@ -15,6 +15,10 @@ A table keeps a digest of each write's rows, and compares a repeat by making tha
 A digest of rounded values, or one that ignores the order of keys, would settle the first two for new writes. It would change the meaning of a stored field, and the first would take other rows for a duplicate. A second digest would change the layout of the files of IDs.
 Searching the table for the rows, as for IDs of 0.1.0, works only while they are there, and would make every reused ID cost such a search. Nothing can settle the third.
 
+Trying the interleavings cannot settle the second either. Fifty rows in each of two buckets have about 2^96 of them, so some match any digest of 64 bits, whatever the rows. A client could sort each self-grouped write by its keys' hashes, so that every grouping gives one order. But that would parse and copy the rows on the one path that promises not to, and move them from the offsets at which their sender expects them.
+
+The refusal said "Each write needs its own ID", and whoever followed that would double the rows. For self-grouped rows, the Java client now adds that a repeat must keep its ID (`theirRefusalSaysToKeepTheId`).
+
 ## Columns
 
 Rows are logged in a schema, so their columns must be committed first. Whatever then refuses the write, such as a rate, a full owner or a crash, leaves the columns. Dropping them again could drop another writer's values.

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * One write of a {@link TableWriter}: it keeps the rows in step with the table until the answer.
  */
 final class PendingWrite implements Write.Listener, Source {
+  private static final String IF_REGROUPED =
+      " But if this is a repeat, and the buckets have been doubled since its first try,"
+          + " keep the ID and send the rows in that try's order.";
+
   private final CompletableFuture<WriteResult> result = new CompletableFuture<>();
   private final KnownTable table;
   private final Api api;
@@ -24,6 +28,9 @@ final class PendingWrite implements Write.Listener, Source {
   private final String id;
   private final long madeAtNanos = System.nanoTime();
   private TableLayout tried;
+
+  /** Whether the order of its rows depends on the number of buckets. */
+  private boolean isGrouped;
 
   /** The rows as they are sent. Exactly one of the two is set. */
   private @Nullable Rows encoded;
@@ -33,6 +40,7 @@ final class PendingWrite implements Write.Listener, Source {
 
   PendingWrite(KnownTable table, Api api, Outbox outbox, String id, Rows rows) {
     this(table, api, outbox, id, rows.layout());
+    isGrouped = rows.parts().size() > 1 && rows.order() == null;
     // The parts need not be kept beside their joined copy.
     encoded =
         rows.parts().size() == 1
@@ -167,8 +175,9 @@ final class PendingWrite implements Write.Listener, Source {
       // The caller is told to encode the rows again, in the current schema.
       table.refresh(api);
     }
+    String advice = isGrouped && refusal.code() == ErrorCode.ID_REUSED ? IF_REGROUPED : "";
     FirthException failure =
-        new FirthException(refusal.code(), "Write " + id + ": " + refusal.message());
+        new FirthException(refusal.code(), "Write " + id + ": " + refusal.message() + advice);
     outbox.ended(write, failure);
     result.completeExceptionally(failure);
   }

@@ -10,6 +10,7 @@ import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.TableWriter;
 import dev.firth.client.UsedIds;
+import dev.firth.client.WriteResult;
 import dev.firth.wire.RowWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -144,19 +145,26 @@ class TrueRetriesTest {
       value = "The digest covers an order of rows that the new grouping has lost",
       withExceptions = AssertionError.class)
   void rowsThatTheSenderGroupedAnewAfterADoubling() throws Exception {
+    assertThat(repeatGroupedAnew("grouped").handle((_, refusal) -> refusal).join()).isNull();
+  }
+
+  @Test
+  void theirRefusalSaysToKeepTheId() throws Exception {
+    assertThat(repeatGroupedAnew("advised").handle((_, refusal) -> refusal).join())
+        .hasMessageContaining("keep the ID");
+  }
+
+  private CompletableFuture<WriteResult> repeatGroupedAnew(String name) throws Exception {
     List<String> robots = IntStream.range(0, 20).mapToObj(n -> "r" + n).toList();
-    TableWriter first = create("t.grouped", "v float");
+    TableWriter first = create("t." + name, "v float");
     first.write("w:1", Rows.encoded(first.layout(), 0, 20, encoded(robots))).join();
-    cluster.set("t", "grouped", "firth.buckets", "2");
-    TableWriter table = cluster.client(0, null).table("t.grouped");
+    cluster.set("t", name, "firth.buckets", "2");
+    TableWriter table = cluster.client(0, null).table("t." + name);
     List<Rows.Part> parts = new ArrayList<>();
     robots.stream()
         .collect(groupingBy(table.layout()::bucketOf))
         .forEach((bucket, own) -> parts.add(new Rows.Part(bucket, own.size(), encoded(own))));
-
-    var repeat = table.write("w:1", Rows.encoded(table.layout(), parts));
-
-    assertThat(repeat.handle((_, refusal) -> refusal).join()).isNull();
+    return table.write("w:1", Rows.encoded(table.layout(), parts));
   }
 
   /** A row for each robot, with the float 0.1. */
