@@ -13,7 +13,7 @@ from firth._errors import FirthError, from_json, unavailable
 from firth._rows import DictConverter, rounded_as_json
 from firth._stream import Stream
 from firth._table import Table
-from firth._timeouts import HANDOFF_S
+from firth._timeouts import HANDOFF_S, patience_s
 from firth._write import Write
 
 
@@ -24,6 +24,7 @@ class Repeats:
         self._table = table
         self._stream: Stream | None = None
         self._answers: queue.SimpleQueue[Any] = queue.SimpleQueue()
+        self._silences = 0
         self._earlier: dict[int, list[DictConverter]] = {}
 
     def compare(
@@ -51,6 +52,7 @@ class Repeats:
             while tries:
                 self._send(tries, url)
                 self._take_answers(tries, is_wanted)
+        self._silences = 0
 
     def close(self) -> None:
         if self._stream:
@@ -102,7 +104,7 @@ class Repeats:
     ) -> None:
         """Takes out each try that is answered, until none is left or the node ends the stream."""
         while tries and self._stream:
-            answer = self._next_answer(is_wanted)
+            answer = self._next_answer(self._stream, is_wanted)
             if isinstance(answer, FirthError) or "error" in answer:
                 error = answer if isinstance(answer, FirthError) else from_json(answer["error"])
                 if error.retry:
@@ -113,10 +115,13 @@ class Repeats:
             elif "parts" in answer:
                 tries.popleft()[0].duplicate = answer
 
-    def _next_answer(self, is_wanted: Callable[[], bool]) -> Any:
+    def _next_answer(self, stream: Stream, is_wanted: Callable[[], bool]) -> Any:
+        """A node that keeps an open stream waiting says that it is alive."""
+        timeout_s = patience_s(stream.round_trip_s, self._silences) if stream.url else HANDOFF_S
         with contextlib.suppress(queue.Empty):
             if is_wanted():
-                return self._answers.get(timeout=HANDOFF_S)
+                return self._answers.get(timeout=timeout_s)
+        self._silences += 1
         raise unavailable("The comparison of a repeat was not answered in time")
 
 

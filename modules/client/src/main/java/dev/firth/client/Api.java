@@ -51,7 +51,7 @@ public final class Api {
   private static final Duration FIRST_TIMEOUT = Duration.ofMillis(2 * Timeouts.SILENT_MS);
   private static final int SILENT_BEFORE_SLOW = 4;
 
-  /** How long a node may keep unattended work waiting before it is asked whether it is alive. */
+  /** How long a node may keep a watched call waiting before it is asked whether it is alive. */
   private static final Duration QUIET = Duration.ofMillis(Timeouts.OVERDUE_MS);
 
   /** How long it has to say so. This doubles with the call's timeout. */
@@ -124,6 +124,8 @@ public final class Api {
       String method, String path, @Nullable Object body, Duration firstTimeout) {
     long startMs = IoThread.nowMs();
     boolean warned = false;
+    // A write may take as long as a handoff, which is too long to wait for a paused node.
+    boolean watches = unattended || body instanceof Lines;
     Duration timeout = firstTimeout;
     Duration pulseTimeout = FIRST_PULSE_TIMEOUT;
     Set<Node> tried = new HashSet<>();
@@ -145,7 +147,7 @@ public final class Api {
       FirthException failure;
       try {
         HttpResponse<String> response =
-            send(node, request(node, method, path, body, timeout), pulseTimeout);
+            send(node, request(node, method, path, body, timeout), watches ? pulseTimeout : null);
         if (!response.uri().getHost().equals(node.uri().getHost())
             && response.headers().firstValue(Frames.CLUSTER_HEADER).isEmpty()) {
           throw new ConnectException("a proxy at " + response.uri().getHost() + " needs its name");
@@ -250,10 +252,10 @@ public final class Api {
     return request.build();
   }
 
-  private HttpResponse<String> send(Node node, HttpRequest request, Duration pulseTimeout)
+  private HttpResponse<String> send(Node node, HttpRequest request, @Nullable Duration pulseTimeout)
       throws IOException {
     try {
-      return unattended
+      return pulseTimeout != null
           ? sendWatching(node, request, pulseTimeout)
           : node.http(http).send(request, BodyHandlers.ofString());
     } catch (InterruptedException e) {

@@ -44,6 +44,16 @@ class SilentNodesTest {
     assertThat(ignored).containsExactly("/api/tables", "/health", "/health");
   }
 
+  @Test
+  void aWriteOfLinesAsksWhetherTheFirstIsAliveAndDoesNotWaitItOut() throws IOException {
+    ClientSettings settings = ClientSettings.of(startNode(), startNode(), startNode(), startNode());
+    try (FirthClient client = FirthClient.connect(settings)) {
+      client.api().postLines("/writes", new byte[0]);
+    }
+
+    assertThat(ignored).filteredOn("/health"::equals).hasSizeGreaterThan(2);
+  }
+
   /** Each of the three has answered before, and was shunned so long ago that it no longer is. */
   @Test
   void aLookupIsNotSentToNodesThatWereLostAndHaveNotAnsweredSince() throws IOException {
