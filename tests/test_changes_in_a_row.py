@@ -7,33 +7,32 @@ import firth
 from dev_cluster import DevCluster
 from firth._table import Table
 
-STARVED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A rename turns dicts back, whatever they use"
-)
 # On a store that takes 200 ms, a change and a try each take 2 to 3 s.
 TRIES_IN_15_S = 7
 
 
-@pytest.mark.parametrize(
-    ("kind", "changes"),
-    [("add", TRIES_IN_15_S), ("rename", 2), pytest.param("rename", TRIES_IN_15_S, marks=STARVED)],
-)
+@pytest.mark.parametrize("kind", ["add", "rename", "drop", "widen"])
 def test_a_write_does_not_wait_for_every_change_of_other_columns(
-    cluster: DevCluster, table: str, monkeypatch: pytest.MonkeyPatch, kind: str, changes: int
+    cluster: DevCluster, table: str, monkeypatch: pytest.MonkeyPatch, kind: str
 ) -> None:
-    cluster.firth("table", "create", table, "robot string, c0 long", "--key=robot", "--buckets=1")
+    columns = ", ".join(["robot string", *(f"c{n} int" for n in range(TRIES_IN_15_S))])
+    cluster.firth("table", "create", table, columns, "--key=robot", "--buckets=1")
     live = cluster.catalog().load_table(table)
     names: list[str] = []
     look_up = Table.reload_once
 
     def change() -> None:
-        if len(names) < changes:
-            names.append(f"c{len(names) + 1}")
+        if len(names) < TRIES_IN_15_S:
+            names.append(f"c{len(names)}")
             with live.update_schema() as update:
                 if kind == "add":
-                    update.add_column(names[-1], LongType())
+                    update.add_column(f"new_{names[-1]}", LongType())
+                elif kind == "rename":
+                    update.rename_column(names[-1], f"new_{names[-1]}")
+                elif kind == "drop":
+                    update.delete_column(names[-1])
                 else:
-                    update.rename_column(f"c{len(names) - 1}", names[-1])
+                    update.update_column(names[-1], LongType())
 
     def look_up_just_before_a_change(known: Table) -> None:
         look_up(known)

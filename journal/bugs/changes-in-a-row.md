@@ -1,4 +1,4 @@
-# Changes of columns in a row starve a Python write (open)
+# Changes of columns in a row starve a write (fixed in part)
 
 **Found** once on a crowded machine, as a wait of 28 s. It was then repeated on three real nodes with a store of 200 ms, and 20 writes of 16 keys a second for 30 s.
 
@@ -25,4 +25,28 @@ Added columns are the change that comes in runs without a person, since a table 
 
 The other idea was for the client to send a starved write as plain Arrow data, which names no revision. It was not built. If a node refused that form, later writes would already have passed it, so the client could only fail a write that might have fitted.
 
-The test passes with seven added columns. It is still expected to fail with seven renames, and drops, widenings and new nested fields turn dicts back as renames do. The waits above were not measured again.
+Renames, drops, widenings and new nested fields still turned dicts back.
+
+## Only changes of a write's own fields turn it back
+
+The check of clients' records renamed an unused column every 0.7 s for 30 s, on three nodes with a store of 200 ms. A copy of that case showed the same starvation in the Java client, which any change turned back.
+
+`ChangedFields` replaces the rule for added columns. It names the fields of an earlier schema that were dropped or widened, or that share a name which has come or gone. A node takes Java's rows if they have no value in those, and Python's batch if it has no such column. Python leaves its empty columns out when it converts a write again.
+
+## A second cause (open)
+
+Python still starved, which we had not expected. A log of its answers showed that owners now turned the write back, and no longer the node that checked it. An owner takes a share only under its very revision, and first has it wait until all owners know that revision. By our reading, the next change comes during that wait.
+
+Python took about 5 s for each try, as it paused, looked the table up and opened a new stream. It now sends such writes again on the same stream, in 1.3 s. That only buys more tries: one write was turned back 14 times in a row.
+
+| Longest wait, one run each | Python | Java |
+|---|---|---|
+| Before | 27 to 30 s, in the check's two runs | 31.2 s |
+| With `ChangedFields` | 31.2 s, and 29.9 s in a second | 8.5 s |
+| Also on the same stream | 18.5 s | |
+
+So the limit of 15 s is still missed, and Java's figure may be luck. An owner would have to take a share under the revision that was current when it arrived, and hold up the answer to the next change until then. That was not tried.
+
+**Cost:** a Java client that is not turned back learns of a change only from a write that does not fit, or within a minute. A node looks through an earlier revision's rows if a field has changed.
+
+**Tests:** `ChangedFieldsTest`, `ChangedTableTest.aWriteIsNotTurnedBackForChangesOfColumnsThatItLeavesOut`, `test_changes_in_a_row.py` with four kinds of change, and `test_python_retries.py`.

@@ -28,7 +28,7 @@ class Pipeline:
     """Carries one table's writes in order, on a thread of its own.
 
     A node answers a stream's batches in order, and takes none that follows a refused one. So every
-    trouble has one cure: open another stream, and send everything unanswered again.
+    trouble has one cure: send everything unanswered again, usually on another stream.
 
     A fresh write to a calm table is simply sent. For anything else the pipeline first asks for
     room, and sends only what is granted. A node that keeps it waiting says that it is alive, so it
@@ -54,6 +54,8 @@ class Pipeline:
         self._sent: deque[Write] = deque()
         self._waiting: deque[Write] = deque()
         self._stream: Stream | None = None
+        # How many refusals it has yet to give, of writes that have been taken back.
+        self._refusals_due = 0
         self._heard_at = 0.0
         self._open_at = 0.0
         self._reloaded_at = 0.0
@@ -150,9 +152,16 @@ class Pipeline:
         if "grant" in answer:
             self._asking = False
             self._granted = answer["grant"]
+        elif self._refusals_due:
+            self._refusals_due -= 1
         elif "error" not in answer:
             self._acknowledge(answer)
-        elif (error := from_json(answer["error"])).retry:
+        elif (error := from_json(answer["error"])).code == "stale_revision":
+            # The table changed under the write, and may again before another stream would open.
+            self._refusals_due = len(self._sent) - 1
+            self._take_back()
+            self._note_failure(error)
+        elif error.retry:
             if error.code == "unavailable":
                 self._shun()
             self._recover(error)
@@ -286,7 +295,7 @@ class Pipeline:
                 self._rewind()
 
     def _send(self) -> None:
-        while self._waiting and not self._asking:
+        while self._waiting and not self._asking and not self._refusals_due:
             if not self._stream:
                 if time.monotonic() < self._open_at:
                     return
@@ -363,6 +372,9 @@ class Pipeline:
             self._fail_all(error)
             return
         self._rewind()
+        self._note_failure(error)
+
+    def _note_failure(self, error: FirthError) -> None:
         self._failures += 1
         self._last_trouble = error.message
         self._must_ask = True
@@ -374,7 +386,10 @@ class Pipeline:
         self._repeats.close()
         self._stream = self._url = None
         self._has_answered = self._asking = False
-        self._granted = 0
+        self._granted = self._refusals_due = 0
+        self._take_back()
+
+    def _take_back(self) -> None:
         for write in self._sent:
             write.in_doubt = True
         self._waiting.extendleft(reversed(self._sent))

@@ -38,6 +38,12 @@ def _as_typed_json(rows: list[Any], converter: DictConverter) -> Batch:
     return Batch.of_typed_json(lines)
 
 
+def _used_columns(rows: pa.Table) -> pa.Table:
+    """A node turns a batch back only for a change of the columns that it has."""
+    used = [n for n, column in enumerate(rows.columns) if column.null_count < len(rows)]
+    return rows.select(used) if used else rows
+
+
 def _convert(
     write_id: str, rows: list[Any], table: Table
 ) -> tuple[Batch, DictConverter, KeptDicts]:
@@ -128,7 +134,7 @@ class Write:
 
     def _converted(self, rows: list[Any], converter: DictConverter, table: Table) -> Batch:
         try:
-            return table.batches.copy(as_one_batch(converter.convert(rows)))
+            return table.batches.copy(as_one_batch(_used_columns(converter.convert(rows))))
         except FirthError:
             # A table that has become strict may have rescued an earlier try.
             if not (table.takes_misfits or self.batch.is_typed_json):

@@ -1,35 +1,28 @@
 package dev.firth.rows;
 
 import dev.firth.rows.format.Field;
-import dev.firth.rows.format.Kind;
-import dev.firth.rows.format.RowBytes;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.apache.iceberg.types.TypeUtil;
 import org.jspecify.annotations.Nullable;
 
 /** How rows of one of a table's schemas stand to its current one. Safe for any thread. */
 public final class OtherSchema {
-  private final Field row;
   private final int schemaId;
 
   /** By field ID, why a value for that field would not be where its writer means it to be. */
   private final Map<Integer, String> lost = new HashMap<>();
 
-  /** The fields that have a lost one below them. */
-  private final Set<Integer> aboveLost = new HashSet<>();
-
+  private final ValueSearch search;
   private @Nullable String unusable;
 
   public OtherSchema(RowSchema other, RowSchema current) {
-    row = other.row();
     schemaId = other.schemaId();
-    compare(row, current.row());
+    compare(other.row(), current.row());
+    search = new ValueSearch(other.row(), lost.keySet());
   }
 
   /** Whether one schema takes all that a writer could send to another, going by names. */
@@ -52,16 +45,13 @@ public final class OtherSchema {
 
   /** The refusal for checked rows, if they have a value for a column that has lost its name. */
   public @Nullable FirthException lostValue(ByteBuffer rows, int rowCount) {
-    ByteBuffer in = RowBytes.littleEndian(rows);
-    int at = in.position();
-    try {
-      for (int i = 0; i < rowCount && !lost.isEmpty(); i++) {
-        at = walk(row, in, at);
-      }
-      return null;
-    } catch (FirthException refusal) {
-      return refusal;
-    }
+    Field field = search.firstIn(rows, rowCount);
+    return field == null
+        ? null
+        : new FirthException(
+            ErrorCode.CONFLICT,
+            "Column '%s' of schema %d %s. Encode the rows in the table's current schema. Rows of this write for other buckets may have been written."
+                .formatted(field.path, schemaId, lost.get(field.id)));
   }
 
   private static boolean covers(Field field, Field other) {
@@ -98,7 +88,6 @@ public final class OtherSchema {
         unusable = wanted.path;
       }
     }
-    int before = lost.size();
     for (Field child : field.children) {
       int place = current.indexOf(child.id);
       int byName = current.indexOf(child.name);
@@ -111,36 +100,5 @@ public final class OtherSchema {
         }
       }
     }
-    if (lost.size() > before) {
-      aboveLost.add(field.id);
-    }
-  }
-
-  /** Returns the end of the value. */
-  private int walk(Field field, ByteBuffer in, int at) {
-    if (lost.get(field.id) instanceof String why) {
-      throw new FirthException(
-          ErrorCode.CONFLICT,
-          "Column '%s' of schema %d %s. Encode the rows in the table's current schema. Rows of this write for other buckets may have been written."
-              .formatted(field.path, schemaId, why));
-    } else if (!aboveLost.contains(field.id)) {
-      return RowBytes.skip(field, in, at);
-    } else if (field.kind == Kind.STRUCT) {
-      int next = at + RowBytes.bitmapBytes(field.children.length);
-      for (int i = 0; i < field.children.length; i++) {
-        next = RowBytes.bit(in, at, i) ? walk(field.children[i], in, next) : next;
-      }
-      return next;
-    }
-    int count = RowBytes.count(in, at);
-    int next = at + RowBytes.countBytes(count);
-    for (Field item : field.children) {
-      int bitmap = next;
-      next += item.required ? 0 : RowBytes.bitmapBytes(count);
-      for (int i = 0; i < count; i++) {
-        next = item.required || RowBytes.bit(in, bitmap, i) ? walk(item, in, next) : next;
-      }
-    }
-    return next;
   }
 }

@@ -1,9 +1,6 @@
 package dev.firth.rows;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toSet;
 
 import dev.firth.rows.format.Field;
 import dev.firth.wire.Basis;
@@ -11,9 +8,7 @@ import dev.firth.wire.Home;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types.NestedField;
@@ -115,28 +110,6 @@ public record StreamLayout(
   public StreamLayout upTo(int lastSchemaId) {
     Map<Integer, Schema> kept = new TreeMap<>(schemas).headMap(lastSchemaId, true);
     return new StreamLayout(kept, lastSchemaId, spec, keyFieldId, buckets, specs, revision, rules);
-  }
-
-  /**
-   * Whether the changes since a schema have only added optional top-level columns, under names that
-   * no other has had. Values that were given for that schema then still mean the same.
-   */
-  public boolean hasOnlyGainedColumnsSince(int earlierId) {
-    Set<NestedField> earlier = Set.copyOf(requireNonNull(schemas.get(earlierId)).columns());
-    Map<String, Set<Integer>> idsByName =
-        schemas.values().stream()
-            .flatMap(each -> each.columns().stream())
-            .collect(groupingBy(NestedField::name, mapping(NestedField::fieldId, toSet())));
-    Predicate<NestedField> isHarmless =
-        column ->
-            earlier.contains(column)
-                || (column.isOptional()
-                    && Set.of(column.fieldId()).equals(idsByName.get(column.name())));
-    // An undone change makes a lower ID current again.
-    return schemas.values().stream()
-        .filter(later -> later.schemaId() > earlierId || later.schemaId() == schemaId)
-        .map(later -> Set.copyOf(later.columns()))
-        .allMatch(later -> later.containsAll(earlier) && later.stream().allMatch(isHarmless));
   }
 
   /** How many Parquet columns the current schema has, apart from the two that Firth fills in. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.client.FirthClient;
 import dev.firth.client.Rows;
 import dev.firth.client.RowsBuilder;
+import dev.firth.client.TableLayout;
 import dev.firth.client.TableWriter;
 import dev.firth.client.UsedIds;
 import dev.firth.client.WriteResult;
@@ -84,6 +85,29 @@ final class ChangedTableTest {
     assertThat(writer.write("w:3", without).join().duplicateRows()).isZero();
     assertThat(UsedIds.of(writer, "a", List.of("w:1", "w:2", "w:3")))
         .containsExactly(true, false, true);
+  }
+
+  @Test
+  void aWriteIsNotTurnedBackForChangesOfColumnsThatItLeavesOut() throws Exception {
+    Rows rows = writer.encode(ROBOTS.stream().map(robot -> Map.of("robot", robot)).toList());
+    Rows.Source once =
+        new Rows.Source() {
+          @Override
+          public Rows encode(TableLayout layout) {
+            throw new FirthException(ErrorCode.TOO_LARGE, "It was turned back");
+          }
+
+          @Override
+          public long bytes() {
+            return 0;
+          }
+        };
+    cluster.addColumn("changed", name, "speed");
+    dropValue();
+
+    var written = writer.write(new Rows(rows.layout(), rows.parts(), rows.order(), once)).join();
+
+    assertThat(written.parts().stream().mapToInt(Answer.Ack::rows).sum()).isEqualTo(ROBOTS.size());
   }
 
   @Test

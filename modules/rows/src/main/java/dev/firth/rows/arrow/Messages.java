@@ -1,15 +1,20 @@
 package dev.firth.rows.arrow;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.flatbuffers.Table;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.MetadataVersion;
+import org.apache.arrow.flatbuf.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Arrow's IPC messages, and their framing in a stream. */
@@ -51,6 +56,17 @@ public final class Messages {
     }
     ByteBuffer header = take(stream, length);
     return new Framed(header, take(stream, parse(header).bodyLength()));
+  }
+
+  /** Whether the names of all of a schema message's top-level columns pass a test. */
+  public static boolean allColumns(ByteBuffer schemaMessage, Predicate<String> test) {
+    return guarded(
+        () -> {
+          Schema schema = header(parse(schemaMessage), MessageHeader.Schema, new Schema());
+          return IntStream.range(0, schema.fieldsLength())
+              .mapToObj(n -> requireNonNullElse(schema.fields(n).name(), ""))
+              .allMatch(test);
+        });
   }
 
   public static FirthException malformed(String why) {

@@ -1,8 +1,10 @@
 package dev.firth.server.flight;
 
 import dev.firth.rows.ArrowRows;
+import dev.firth.rows.ChangedFields;
 import dev.firth.rows.Conversion;
 import dev.firth.rows.JsonRows;
+import dev.firth.rows.arrow.Messages;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.Sent;
 import dev.firth.server.ingest.Target;
@@ -50,6 +52,10 @@ final class BatchReader {
 
   Target target() {
     return target;
+  }
+
+  boolean hasNoneOf(ChangedFields changed) {
+    return Messages.allColumns(schemaMessage.duplicate(), changed::areOutside);
   }
 
   /** A reader of the same stream, from this point on, for another schema of the table. */

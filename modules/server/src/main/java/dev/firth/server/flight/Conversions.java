@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.server.flight.FlightMessages.Data;
+import dev.firth.server.ingest.Compiled;
 import dev.firth.server.ingest.FirstTries;
 import dev.firth.server.ingest.Intake;
 import dev.firth.server.ingest.Receipt;
@@ -189,10 +190,15 @@ final class Conversions {
 
   /** Typed JSON has fields that were no columns, and how it spells them depends on their types. */
   private boolean meansTheSame(Data data) {
+    Compiled table = target().compiled();
     return !isFinal
         && !compareOnly
         && !data.isTypedJson()
-        && target().compiled().hasOnlyGainedColumnsSince(checksum);
+        && table
+            .schemaWith(checksum)
+            .map(table::changedSince)
+            .filter(reader::hasNoneOf)
+            .isPresent();
   }
 
   private @Nullable FirthException outdated() {

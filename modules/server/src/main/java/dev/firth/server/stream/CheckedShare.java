@@ -83,10 +83,22 @@ record CheckedShare(Share share, RowSchema schema, @Nullable FirthException ifNe
         ifNew = other.lostValue(share.rows(), share.rowCount());
       }
     }
-    boolean outdated =
-        ifNew != null || (sent.revision() != 0 && sent.revision() < target.revision());
+    boolean outdated = ifNew != null || mayBeEncodedOtherwise(share, target);
     Basis.Claim claim = outdated ? Basis.Claim.REPEAT : sent.claim();
     return new CheckedShare(share.on(new Basis(target.revision(), specId, claim)), schema, ifNew);
+  }
+
+  /** Whether its sender might make other rows of the same values, if it knew the table as it is. */
+  private static boolean mayBeEncodedOtherwise(Share share, Target target) {
+    Basis sent = share.basis();
+    if (sent.revision() == 0 || sent.revision() == target.revision()) {
+      return false;
+    }
+    return sent.schemaChecksum() == 0
+        || !target
+            .compiled()
+            .changedSince(share.schemaId())
+            .areNullIn(share.rows(), share.rowCount());
   }
 
   private static RowSchema check(Share share, Target target, int specId) {
