@@ -23,3 +23,11 @@
 - `SuccessionTest.aSlowStoreDeposesNobody` needs owners to complain, which they now do in seven seeds of eight, but not in its own. It runs three, and holds each to its limits.
 - `nothingIsAcknowledgedOnADiskThatWasSwappedWithoutAPause` failed in 73 of 300 seeds before this change, though never by an acknowledgement: the checkers judged the emptied store by what it had held. They and the readers now stop there.
   In 3 of 300 seeds it still fails, as a node says that the table does not exist before its next heartbeat shows it the empty disk.
+
+## An attempt at what is left
+
+Loads now wait for the mark, so only a version that nobody has loaded is exposed. We made each owner raise the mark before it counts its flush as committed, so that its log keeps the rows until then.
+
+Two of `CommitTest`'s limits broke. A rescue waited for 5 trips in place of 3, and with many owners a commit took 1,048 ms against a limit of 1,000. The 10 s and the 15 s rest on those limits, so the change was taken out.
+
+A fix is possible, and was not tried: answer the flush at once, and let only the log's replay start wait for the mark.
