@@ -184,6 +184,19 @@ def test_a_group_at_latest_skips_nothing_in_new_partitions(cluster: DevCluster, 
         read_up_to(200, after)
 
 
+@pytest.mark.parametrize("kind", ["eager", "consumer"])
+def test_members_get_a_keys_rows_in_order_across_a_doubling(
+    cluster: DevCluster, table: str, kind: str
+) -> None:
+    create(cluster, table, 1)
+    write(cluster, table, range(500))
+    cluster.firth("table", "alter", table, "--buckets", "2")
+    write(cluster, table, range(500, 520))
+    with member(cluster, table, kind, max_partition_fetch_bytes=200) as only:
+        read_up_to(520, only)
+        assert only.numbers[:500] == list(range(500))
+
+
 def test_a_group_outlives_its_coordinators_without_a_rebalance(tmp_path: Path) -> None:
     table = "test.events"
     with dev_cluster(tmp_path, nodes=3) as cluster:

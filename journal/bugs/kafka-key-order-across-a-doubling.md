@@ -1,6 +1,6 @@
 # A key's order breaks across a doubling for Kafka's clients
 
-**Still open,** in both of its forms. Kafka has the same faults when partitions are added.
+**Fixed for consumers that keep reading, and still open for producers.** Kafka has both faults when partitions are added.
 
 ## Producers
 
@@ -13,13 +13,29 @@
 | Move such records to the child | The node does not know the partitioner, and an answer names one partition's offsets. |
 | Refuse them | They look like records that belong in the parent. |
 | Show the new partitions some seconds before the split | An idle producer still sends one late batch. |
-| Start the children of such a table far above their parents | It would make `_offset` order each key, and is the fix left to try. A follower would need the parent's offset apart from the child's `start`, which breaks the manual's recipe, and could still get late parent rows after the child's. Not built. |
+| Start the children of such a table far above their parents | It would make `_offset` order each key. But released followers read a parent up to its child's `start`, and would wait for ever. Readers would also still get late parent rows after the child's. Not built. |
+
+No node can put those records in order for readers. When a record reaches the child, an earlier one of its key may still lie in the producer's queue for the parent, and nothing in the request says so.
 
 ## Consumers
 
 **Known from** the manual, and shown by the test of Kafka and followers: 7,500 of 20,080 rows came after a later row of their key.
 
-A follower holds a child back until its parent has been read. A Fetch names no group and no client, and the parent may be read through another node or by nobody. So a Fetch of the child that must wait is the same, byte for byte, as one that must be answered.
-A coordinator could withhold the child until the parent's offset is committed, under the `consumer` protocol only. A group that keeps its offsets elsewhere would then never read it. Nothing was built.
+**Cause:** a follower holds a child back until its parent has been read, and nothing did that for a Fetch.
 
-**Tests:** `DoublingTest`. Two of its three are expected to fail.
+**Fix:** a read at a child's first offset waits. Its node asks all nodes once a second how far the consumer has come: what its connections last fetched, and what its groups have committed.
+A parent that the consumer reads itself counts as far as it was fetched. Another member's counts as far as it was committed, since a client fetches long before its program handles the rows.
+
+A Fetch names no group or member, so a consumer is known by its host and client ID. At first this file said that a Fetch names no client either, and gave up. Taking two consumers for one makes one of them wait.
+
+| Option, not built | Why not |
+|---|---|
+| The coordinator withholds the child | A new group at `latest` would miss the rows that come meanwhile, `kcat -e` would end without the child, and consumers in no group gain nothing. |
+| Give a parent and its children one leader, so that one connection sees all | A table that grew from one bucket would pass through one node for good, and members would still differ. |
+| Wait without limit | A group that keeps its offsets elsewhere would never get the child. |
+
+**Cost:** at a child's first offset, a consumer in no group waits 1 s. A member waits for the next commit, or 30 s if none comes. Each waiting connection makes one call a second to each node.
+
+**Still open:** the two limits. A consumer that has paused the parent sends the same requests as one that will never read it.
+
+**Tests:** `DoublingTest.aGroupGetsAKeysRecordsInOrder` with Java's client and `test_members_get_a_keys_rows_in_order_across_a_doubling` with librdkafka, both under both protocols. `ParentsTest` has the rules. Two tests of `DoublingTest` are expected to fail.

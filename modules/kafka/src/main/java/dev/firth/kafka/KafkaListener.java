@@ -4,6 +4,7 @@ import dev.firth.cluster.follow.Restores;
 import dev.firth.kafka.fetch.EpochEndsApi;
 import dev.firth.kafka.fetch.FetchApi;
 import dev.firth.kafka.fetch.ListOffsetsApi;
+import dev.firth.kafka.fetch.Positions;
 import dev.firth.kafka.group.GroupApis;
 import dev.firth.kafka.metadata.Brokers;
 import dev.firth.kafka.metadata.ConfigsApi;
@@ -43,14 +44,18 @@ public record KafkaListener(InetSocketAddress address) implements Listener {
   /** Runs on the loop. */
   private static List<Api<?>> apis(NodeServices services, BodyBudget answers, Restores restores) {
     Brokers brokers = new Brokers(services);
+    GroupApis groups = new GroupApis(services, brokers, restores);
+    Positions positions = new Positions(services, groups::members);
     List<Api<?>> apis = new ArrayList<>();
     apis.add(
-        new FetchApi(services, new Redirects(services, brokers), answers, restores.epoch()).api());
+        new FetchApi(
+                services, new Redirects(services, brokers), positions, answers, restores.epoch())
+            .api());
     apis.add(new ListOffsetsApi(services, restores.epoch()).api());
     apis.add(new EpochEndsApi(services, restores).api());
     apis.add(new ConfigsApi(services).api());
     apis.addAll(new MetadataApi(services, brokers, restores.epoch()).apis());
-    apis.addAll(new GroupApis(services, brokers, restores).apis());
+    apis.addAll(groups.apis());
     apis.addAll(new ProduceApi(services, brokers, restores).apis());
     apis.addAll(new CreateTopicsApi(services).apis());
     return apis;

@@ -4,20 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table of one bucket is doubled under Kafka's Java clients. */
 @Timeout(120)
 class DoublingTest {
   private static final String TOPIC = "test.doubled";
+  private static final int BACKLOG = 500;
 
   @Test
   void aProducerHearsOfADoublingWithItsNextBatches() throws Exception {
@@ -41,11 +48,49 @@ class DoublingTest {
     }
   }
 
+  /** The backlog takes many Fetches, and the second member gets the new partition. */
+  @ParameterizedTest
+  @CsvSource({"classic,1", "classic,2", "consumer,1", "consumer,2"})
+  void aGroupGetsAKeysRecordsInOrder(String protocol, int size) throws Exception {
+    List<KafkaConsumer<String, String>> members = new ArrayList<>();
+    try (KafkaCluster cluster = new KafkaCluster(1)) {
+      cluster.createTable(
+          TOPIC, "k int, n int", Map.of("firth.bucket-key", "k", "firth.buckets", "1"));
+      // The key 3 moves to bucket 1.
+      cluster.write(TOPIC, "{\"k\": 3}\n".repeat(BACKLOG));
+      doubleBuckets(cluster);
+      cluster.write(TOPIC, "{\"k\": 3}");
+      while (members.size() < size) {
+        var config = cluster.config("group.id", "g", "group.protocol", protocol);
+        config.putAll(
+            Map.of(
+                "auto.offset.reset",
+                "earliest",
+                "max.partition.fetch.bytes",
+                200,
+                "auto.commit.interval.ms",
+                100));
+        members.add(Consumers.open(config));
+        members.getLast().subscribe(List.of(TOPIC));
+      }
+
+      Set<Long> offsets = new LinkedHashSet<>();
+      while (offsets.size() <= BACKLOG) {
+        members.forEach(
+            member ->
+                member.poll(Duration.ofMillis(10)).forEach(each -> offsets.add(each.offset())));
+      }
+      members.forEach(KafkaConsumer::close);
+
+      assertThat(List.copyOf(offsets)).isSorted();
+    }
+  }
+
   @Test
   @ExpectedToFail(
-      value = "A Fetch does not say who reads a new partition's parent, or how far",
+      value = "A consumer in no group that has paused a parent looks like one that never reads it",
       withExceptions = AssertionError.class)
-  void aConsumerGetsAKeysRecordsInOrder() throws Exception {
+  void aConsumerThatPausesAParentGetsAKeysRecordsInOrder() throws Exception {
     try (KafkaCluster cluster = new KafkaCluster(1);
         var producer = writeAndDouble(cluster)) {
       offsetOfNext(producer, 1);
@@ -64,13 +109,17 @@ class DoublingTest {
     var producer =
         new KafkaProducer<>(cluster.config(), new StringSerializer(), new StringSerializer());
     offsetOfNext(producer, 0);
+    doubleBuckets(cluster);
+    return producer;
+  }
+
+  private static void doubleBuckets(KafkaCluster cluster) throws Exception {
     cluster.send(
         "POST",
         "/iceberg/v1/namespaces/test/tables/doubled",
         """
         {"requirements": [], "updates": [{"action": "set-properties", "updates": {"firth.buckets": "2"}}]}
         """);
-    return producer;
   }
 
   @CanIgnoreReturnValue

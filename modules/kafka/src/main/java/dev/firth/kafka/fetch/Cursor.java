@@ -36,6 +36,7 @@ final class Cursor {
   private long end = -1;
   private Lag lag = Lag.UNKNOWN;
   private boolean starting;
+  private long askedOffset;
   private long askedMs;
   private long readMs;
   private long lastPageBytes;
@@ -57,6 +58,7 @@ final class Cursor {
   /** Notes that the client asks for an offset. What was read for another one is dropped. */
   void seek(long wanted) {
     touch();
+    askedOffset = wanted;
     if (wanted != offset) {
       close();
       offset = wanted;
@@ -73,6 +75,10 @@ final class Cursor {
   /** Notes that the client is still waiting for it. */
   void touch() {
     askedMs = loop.nowMs();
+  }
+
+  Positions.Fetched fetched() {
+    return new Positions.Fetched(bucket, askedOffset, loop.nowMs() - askedMs);
   }
 
   /** When it last got a page. */
@@ -115,7 +121,7 @@ final class Cursor {
 
   /** Whether it is reading for the first time since the client came here, or its page expired. */
   boolean isStarting() {
-    return starting && reading != null;
+    return starting && reading != null && !topic.parents.holdsBack(bucket);
   }
 
   /** Lets later answers go out without this read. */

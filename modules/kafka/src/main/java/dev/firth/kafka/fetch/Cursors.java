@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,9 @@ final class Cursors {
   private final Loop loop;
   private final BucketReader reader;
   private final BodyBudget budget;
+  private final Function<Positions.Reader, CompletableFuture<Positions.Known>> positions;
+  private final String host;
+  private final String clientId;
   private final Map<TableName, Topic> topics = new HashMap<>();
   private final Map<Topic, Map<Integer, Cursor>> cursors = new HashMap<>();
   private CompletableFuture<?> lastFetch = Futures.done();
@@ -63,7 +67,16 @@ final class Cursors {
   private boolean sweepDue;
   private boolean closed;
 
-  Cursors(Loop loop, BucketReader reader, BodyBudget budget) {
+  Cursors(
+      Loop loop,
+      BucketReader reader,
+      BodyBudget budget,
+      String host,
+      String clientId,
+      Function<Positions.Reader, CompletableFuture<Positions.Known>> positions) {
+    this.host = host;
+    this.clientId = clientId;
+    this.positions = positions;
     this.loop = loop;
     this.reader = reader;
     this.budget = budget;
@@ -77,7 +90,7 @@ final class Cursors {
   }
 
   Cursor seek(TableName table, int bucket, long offset) {
-    Topic topic = topics.computeIfAbsent(table, _ -> new Topic(reader, table));
+    Topic topic = topics.computeIfAbsent(table, this::newTopic);
     Cursor cursor =
         cursors
             .computeIfAbsent(topic, _ -> new HashMap<>())
@@ -88,6 +101,22 @@ final class Cursors {
     cursor.seek(offset);
     sweepLater();
     return cursor;
+  }
+
+  private Topic newTopic(TableName table) {
+    var consumer = new Positions.Reader(host, clientId, table.toString());
+    return new Topic(reader, table, new Parents(loop, () -> positions.apply(consumer)));
+  }
+
+  /** Empty unless the connection is this consumer's. */
+  Stream<Positions.Fetched> fetchesOf(Positions.Reader consumer) {
+    return consumer.is(host, clientId)
+        ? cursors
+            .getOrDefault(topics.get(TableName.parse(consumer.table())), Map.of())
+            .values()
+            .stream()
+            .map(Cursor::fetched)
+        : Stream.empty();
   }
 
   /** Drops the pages that earlier Fetches have left, unless their tables are known to exist. */
@@ -138,6 +167,7 @@ final class Cursors {
     closed = true;
     all().forEach(Cursor::close);
     cursors.clear();
+    forgetUnusedTopics();
     if (poll != null) {
       poll.over().complete(null);
     }
@@ -218,6 +248,13 @@ final class Cursors {
     return cursors.values().stream().flatMap(ofTopic -> ofTopic.values().stream());
   }
 
+  private void forgetUnusedTopics() {
+    topics.values().stream()
+        .filter(topic -> !cursors.containsKey(topic))
+        .forEach(topic -> topic.parents.close());
+    topics.values().retainAll(cursors.keySet());
+  }
+
   private void sweepLater() {
     if (!sweepDue) {
       sweepDue = true;
@@ -235,7 +272,7 @@ final class Cursors {
         .values()
         .forEach(ofTopic -> ofTopic.values().removeIf(cursor -> !cursor.expireBefore(beforeMs)));
     cursors.values().removeIf(Map::isEmpty);
-    topics.values().retainAll(cursors.keySet());
+    forgetUnusedTopics();
     if (!cursors.isEmpty()) {
       sweepLater();
       review();

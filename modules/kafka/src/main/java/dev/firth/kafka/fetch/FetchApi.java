@@ -1,5 +1,6 @@
 package dev.firth.kafka.fetch;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.follow.BucketReader;
@@ -53,11 +54,18 @@ public final class FetchApi {
   private final Loop loop;
   private final Node node;
   private final Redirects redirects;
+  private final Positions positions;
   private final BodyBudget budget;
   private final int leaderEpoch;
 
   /** {@code budget} is for the rows that are read ahead. */
-  public FetchApi(NodeServices services, Redirects redirects, BodyBudget budget, int leaderEpoch) {
+  public FetchApi(
+      NodeServices services,
+      Redirects redirects,
+      Positions positions,
+      BodyBudget budget,
+      int leaderEpoch) {
+    this.positions = positions;
     this.leaderEpoch = leaderEpoch;
     this.loop = services.loop();
     this.node = services.node();
@@ -74,15 +82,30 @@ public final class FetchApi {
         (request, call) -> {
           RequestLimits.check(request.topics(), FetchTopic::partitions);
           request.topics().forEach(topic -> RequestLimits.checkName(topic.topic()));
-          Cursors cursors = call.session().state(Cursors.class, () -> open(call.session()));
+          Cursors cursors = call.session().state(Cursors.class, () -> open(call));
           return Futures.enter(
               loop::admit, () -> cursors.inTurn(() -> fetch(request, call, cursors)));
         });
   }
 
-  private Cursors open(Session session) {
-    Cursors cursors = new Cursors(loop, node.reader(), budget);
-    session.onClose(() -> loop.admit(cursors::close));
+  private Cursors open(Call call) {
+    Session session = call.session();
+    Cursors cursors =
+        new Cursors(
+            loop,
+            node.reader(),
+            budget,
+            session.clientHost(),
+            requireNonNullElse(call.clientId(), ""),
+            positions::of);
+    loop.admit(() -> positions.add(cursors));
+    session.onClose(
+        () ->
+            loop.admit(
+                () -> {
+                  positions.remove(cursors);
+                  cursors.close();
+                }));
     return cursors;
   }
 

@@ -1,5 +1,7 @@
 package dev.firth.kafka.fetch;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.firth.cluster.follow.BucketReader;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.BucketPage;
@@ -14,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 final class Topic {
   private final BucketReader reader;
   final TableName name;
+  final Parents parents;
   private @Nullable CompletableFuture<TableRef> ref;
   private int buckets;
   private boolean doubled;
 
-  Topic(BucketReader reader, TableName name) {
+  Topic(BucketReader reader, TableName name, Parents parents) {
+    this.parents = parents;
     this.reader = reader;
     this.name = name;
   }
@@ -27,8 +31,16 @@ final class Topic {
   CompletableFuture<BucketPage> read(int bucket, long offset, int maxBytes, long waitMs) {
     CompletableFuture<BucketPage> result = new CompletableFuture<>();
     Futures.on(
-        lookUp(),
+        lookUp(bucket)
+            .thenCompose(
+                table ->
+                    result.isDone()
+                        ? completedFuture(table)
+                        : parents.passed(bucket, offset).thenApply(_ -> table)),
         table -> {
+          if (result.isDone()) {
+            return;
+          }
           CompletableFuture<BucketPage> read = reader.read(table, bucket, offset, maxBytes, waitMs);
           Futures.on(read, this::noteBuckets, this::noteFailure);
           Futures.pipe(read, result);
@@ -45,14 +57,15 @@ final class Topic {
     return was;
   }
 
-  private CompletableFuture<TableRef> lookUp() {
-    if (ref == null || ref.isCompletedExceptionally()) {
+  private CompletableFuture<TableRef> lookUp(int bucket) {
+    if (ref == null || ref.isCompletedExceptionally() || (ref.isDone() && bucket >= buckets)) {
       ref =
           reader
               .table(name)
               .thenApply(
                   table -> {
                     buckets = table.layout().buckets();
+                    parents.learn(table);
                     return table.ref();
                   });
     }
@@ -60,6 +73,7 @@ final class Topic {
   }
 
   private void noteBuckets(BucketPage page) {
+    parents.learn(page.table());
     doubled |= page.table().layout().buckets() > buckets;
     buckets = Math.max(buckets, page.table().layout().buckets());
   }

@@ -3,6 +3,7 @@ package dev.firth.kafka.group;
 import static dev.firth.kafka.group.ClassicMember.NOTHING;
 import static java.util.Objects.requireNonNull;
 
+import dev.firth.kafka.fetch.Positions;
 import dev.firth.kafka.group.ClassicMember.Joined;
 import dev.firth.kafka.group.ClassicMember.Protocol;
 import java.nio.ByteBuffer;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +118,18 @@ final class ClassicMembers {
         .mapToInt(partition -> partition.partition() + 1)
         .max()
         .orElse(0);
+  }
+
+  Stream<Set<Integer>> partitionsOf(Positions.Reader reader) {
+    return stream()
+        .filter(member -> reader.is(member.joined().host(), member.joined().clientId()))
+        .map(
+            member ->
+                member
+                    .partitions()
+                    .filter(partition -> partition.topic().equals(reader.table()))
+                    .map(TopicPartition::partition)
+                    .collect(Collectors.toSet()));
   }
 
   /** Whether a joiner offers a protocol that all do, apart from the member that it replaces. */

@@ -4,6 +4,7 @@ import static dev.firth.kafka.group.ClassicMember.NOTHING;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.firth.kafka.fetch.Positions;
 import dev.firth.kafka.group.ClassicMember.Joined;
 import java.util.Collection;
 import java.util.HashMap;
@@ -242,6 +243,11 @@ final class ClassicMembership implements Membership {
   @Override
   public int assignedPartitions(String table) {
     return members.assignedPartitions(table);
+  }
+
+  @Override
+  public Stream<Set<Integer>> partitionsOf(Positions.Reader reader) {
+    return members.partitionsOf(reader);
   }
 
   /** While others join, members commit what they have read before they give their partitions up. */

@@ -5,6 +5,7 @@ import static org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest.JOI
 import static org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest.LEAVE_GROUP_MEMBER_EPOCH;
 import static org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH;
 
+import dev.firth.kafka.fetch.Positions;
 import dev.firth.kafka.metadata.TopicIds;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +22,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.GroupType;
@@ -231,6 +233,22 @@ final class ConsumerMembership implements Membership {
   @Override
   public int assignedPartitions(String table) {
     return shapes.get(table) instanceof Shape shape ? shape.partitions() : 0;
+  }
+
+  @Override
+  public Stream<Set<Integer>> partitionsOf(Positions.Reader reader) {
+    if (!(shapes.get(reader.table()) instanceof Shape shape)) {
+      return Stream.empty();
+    }
+    return members.values().stream()
+        .filter(member -> reader.is(member.client.host(), member.client.clientId()))
+        .map(
+            member ->
+                member
+                    .held()
+                    .filter(partition -> partition.table().equals(shape.uuid()))
+                    .map(Partition::index)
+                    .collect(Collectors.toSet()));
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -68,6 +69,10 @@ final class Coordinators {
     this.cluster = cluster;
     memory = loop.heap().open(MemoryUse.CONSUMER_GROUPS);
     lookUps = new SharedReads<>(this::lookUpInTurn);
+  }
+
+  Stream<Group> groups() {
+    return own.values().stream().map(Coordinator::group);
   }
 
   CompletableFuture<Member> find(String group) {

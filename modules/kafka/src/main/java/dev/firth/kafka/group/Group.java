@@ -2,12 +2,14 @@ package dev.firth.kafka.group;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.firth.kafka.fetch.Positions;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -88,6 +90,14 @@ final class Group {
   Membership members() {
     boolean onlyNewer = classic.protocolType().isEmpty() && consumer.wasUsed();
     return !consumer.isEmpty() || onlyNewer ? consumer : classic;
+  }
+
+  /** Those that have the reader's host and client ID. */
+  Stream<Positions.InGroup> members(Positions.Reader reader) {
+    return members()
+        .partitionsOf(reader)
+        .filter(assigned -> !assigned.isEmpty())
+        .map(assigned -> new Positions.InGroup(assigned, offsets.committed(reader.table())));
   }
 
   /** Throws the refusal while the group has members under the other protocol. */

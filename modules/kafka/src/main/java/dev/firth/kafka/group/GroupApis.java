@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.cluster.follow.Restores;
+import dev.firth.kafka.fetch.Positions;
 import dev.firth.kafka.metadata.Broker;
 import dev.firth.kafka.metadata.Brokers;
 import dev.firth.kafka.net.Api;
@@ -52,6 +53,11 @@ public final class GroupApis {
     list = new GroupList(loop, storage, brokers);
     forwarding = new Forwarding(loop, services.peers(), cluster, groups);
     process = loop.nonce();
+  }
+
+  /** The members that may be this reader, in the groups that this node coordinates. */
+  public List<Positions.InGroup> members(Positions.Reader reader) {
+    return groups.coordinated().flatMap(group -> group.members(reader)).toList();
   }
 
   public List<Api<?>> apis() {

@@ -9,6 +9,7 @@ import dev.firth.runtime.Loop;
 import dev.firth.store.Storage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -57,6 +58,10 @@ final class Groups {
                     part.group(),
                     own ->
                         dispatch(own, sender, part.request()).thenApply(ApiMessage.class::cast)));
+  }
+
+  Stream<Group> coordinated() {
+    return coordinators.groups();
   }
 
   CompletableFuture<FindCoordinatorResponseData> findCoordinator(

@@ -1,8 +1,10 @@
 package dev.firth.kafka.group;
 
+import dev.firth.kafka.fetch.Positions;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.GroupType;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,9 @@ sealed interface Membership permits ClassicMembership, ConsumerMembership {
 
   /** How many of a table's partitions were known when they were last assigned, if any were. */
   int assignedPartitions(String table);
+
+  /** For each member with the reader's host and client ID, its partitions of the reader's table. */
+  Stream<Set<Integer>> partitionsOf(Positions.Reader reader);
 
   /** Throws unless this member may commit offsets now. */
   void requireMayCommit(String memberId, @Nullable String instanceId, int generation);

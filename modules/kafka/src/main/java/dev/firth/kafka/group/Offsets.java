@@ -97,6 +97,15 @@ final class Offsets {
         : Optional.ofNullable(committed);
   }
 
+  /** By partition. */
+  Map<Integer, Long> committed(String topic) {
+    Map<Integer, Long> all = new TreeMap<>();
+    if (tables.get(topic) instanceof Table table) {
+      table.offsets().forEach((partition, committed) -> all.put(partition, committed.offset()));
+    }
+    return all;
+  }
+
   void delete(String topic, int partition) {
     if (tables.get(topic) instanceof Table table) {
       table.offsets().remove(partition);

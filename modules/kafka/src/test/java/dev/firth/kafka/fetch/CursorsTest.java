@@ -41,7 +41,8 @@ class CursorsTest {
   private final ManualLoop loop = new ManualLoop(1);
   private final BodyBudget budget = new BodyBudget(1 << 30, loop::nowMs);
   private final List<Read> reads = new ArrayList<>();
-  private final Cursors cursors = new Cursors(loop, new Reader(), budget);
+  private final Cursors cursors =
+      new Cursors(loop, new Reader(), budget, "", "", _ -> new CompletableFuture<>());
   private TableRef ref = new TableRef(UUID.randomUUID(), NAME);
   private int buckets = 100;
 
@@ -178,6 +179,10 @@ class CursorsTest {
   }
 
   private StreamTable table() {
+    return table(ref, buckets);
+  }
+
+  static StreamTable table(TableRef ref, int buckets) {
     return new StreamTable(
         ref,
         new StreamLayout(Map.of(0, SCHEMA), 0, PartitionSpec.unpartitioned(), 1, buckets),

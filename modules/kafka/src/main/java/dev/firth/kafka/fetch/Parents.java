@@ -1,0 +1,145 @@
+package dev.firth.kafka.fetch;
+
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
+import dev.firth.tables.StreamTable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps each key's rows in order across a doubling, for one connection and table. The first read of
+ * a partition that a doubling made waits until its consumer has had the parents' earlier rows. Used
+ * on the loop.
+ */
+final class Parents {
+  /** How long parents that stand still are waited for. A group need not commit at all. */
+  static final long STILL_MS = 30_000;
+
+  /** The time between looks, which a consumer in no group also has to begin reading a parent. */
+  static final long LOOK_MS = 1_000;
+
+  /** A bucket whose rows below {@code end} come first. */
+  private record Parent(int bucket, long end) {}
+
+  private static final class Wait {
+    final CompletableFuture<Void> over = new CompletableFuture<>();
+    final long beganMs;
+    long movedMs;
+    List<OptionalLong> seen = List.of();
+
+    Wait(long nowMs) {
+      beganMs = nowMs;
+      movedMs = nowMs;
+    }
+  }
+
+  private final Loop loop;
+  private final Supplier<CompletableFuture<Positions.Known>> positions;
+  private final Map<Integer, Wait> waits = new HashMap<>();
+
+  /** By bucket, for those that a doubling made. */
+  private final Map<Integer, Parent> parents = new HashMap<>();
+
+  private long origin;
+  private boolean looking;
+
+  Parents(Loop loop, Supplier<CompletableFuture<Positions.Known>> positions) {
+    this.loop = loop;
+    this.positions = positions;
+  }
+
+  void learn(StreamTable table) {
+    if (origin != table.origin()) {
+      close();
+      origin = table.origin();
+    }
+    for (int bucket = table.firstBuckets() + parents.size();
+        bucket < table.layout().buckets();
+        bucket++) {
+      parents.put(bucket, new Parent(table.parent(bucket), table.start(bucket)));
+    }
+  }
+
+  /** Completes when the bucket may be read from this offset. */
+  CompletableFuture<Void> passed(int bucket, long offset) {
+    if (offset != start(bucket) || withRowsBefore(bucket).isEmpty()) {
+      waits.remove(bucket);
+      return Futures.done();
+    }
+    Wait wait = waits.computeIfAbsent(bucket, _ -> new Wait(loop.nowMs()));
+    if (!looking && !wait.over.isDone()) {
+      looking = true;
+      loop.execute(this::look);
+    }
+    return wait.over;
+  }
+
+  boolean holdsBack(int bucket) {
+    return waits.get(bucket) instanceof Wait wait && !wait.over.isDone();
+  }
+
+  /** Ends the waits, and forgets the table. */
+  void close() {
+    List<Wait> ended = List.copyOf(waits.values());
+    waits.clear();
+    parents.clear();
+    ended.forEach(wait -> wait.over.complete(null));
+  }
+
+  private long start(int bucket) {
+    return parents.get(bucket) instanceof Parent parent ? parent.end() : origin;
+  }
+
+  private List<Parent> withRowsBefore(int bucket) {
+    List<Parent> found = new ArrayList<>();
+    for (Parent next = parents.get(bucket); next != null; next = parents.get(next.bucket())) {
+      if (start(next.bucket()) < next.end()) {
+        found.add(next);
+      }
+    }
+    return found;
+  }
+
+  private void look() {
+    looking = waits.keySet().stream().anyMatch(this::holdsBack);
+    if (looking) {
+      long askedMs = loop.nowMs();
+      Futures.on(positions.get(), known -> review(known, askedMs), _ -> review(null, askedMs));
+    }
+  }
+
+  private void review(Positions.@Nullable Known known, long askedMs) {
+    Map.copyOf(waits)
+        .forEach(
+            (bucket, wait) -> {
+              if ((known != null && arePassed(known, bucket, wait, askedMs))
+                  || askedMs >= wait.movedMs + STILL_MS) {
+                wait.over.complete(null);
+              }
+            });
+    loop.schedule(LOOK_MS, this::look);
+  }
+
+  private boolean arePassed(Positions.Known known, int bucket, Wait wait, long askedMs) {
+    List<OptionalLong> behind = new ArrayList<>();
+    for (Parent parent : withRowsBefore(bucket)) {
+      OptionalLong reached = known.before(bucket, parent.bucket());
+      if (reached.isPresent()
+          ? reached.getAsLong() < parent.end()
+          : askedMs < wait.beganMs + LOOK_MS) {
+        behind.add(reached);
+      }
+    }
+    if (!behind.equals(wait.seen)) {
+      wait.seen = behind;
+      wait.movedMs = askedMs;
+    }
+    return behind.isEmpty();
+  }
+}

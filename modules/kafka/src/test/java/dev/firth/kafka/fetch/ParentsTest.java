@@ -1,0 +1,97 @@
+package dev.firth.kafka.fetch;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.kafka.fetch.Positions.Fetched;
+import dev.firth.kafka.fetch.Positions.InGroup;
+import dev.firth.kafka.fetch.Positions.Known;
+import dev.firth.runtime.ManualLoop;
+import dev.firth.tables.StreamTable;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** One bucket has become two at offset 10, and those four at offsets 20 and 10. */
+class ParentsTest {
+  private final ManualLoop loop = new ManualLoop(1);
+  private CompletableFuture<Known> known = completedFuture(new Known(List.of(), List.of()));
+  private final Parents parents = new Parents(loop, () -> known);
+
+  ParentsTest() {
+    StreamTable plain = CursorsTest.table(new TableRef(new UUID(1, 1), TableName.parse("a.b")), 4);
+    parents.learn(
+        new StreamTable(
+            plain.ref(),
+            plain.layout(),
+            "",
+            List.of(),
+            1,
+            false,
+            false,
+            false,
+            1,
+            List.of(0L, 10L, 20L, 10L)));
+  }
+
+  @Test
+  void aChildWaitsForAGrandparentForAsLongAsThatIsRead() {
+    var child = parents.passed(3, 10);
+    for (int offset = 0; offset < 10; offset++) {
+      know(List.of(), new Fetched(0, offset, 0), new Fetched(1, 10, 0));
+      assertWaits(child, Parents.STILL_MS / 2);
+    }
+    know(List.of(), new Fetched(0, 10, 0), new Fetched(0, 3, 5_000));
+    assertEnds(child);
+  }
+
+  @Test
+  void anotherMembersRowsCountOnceTheyAreCommitted() {
+    know(List.of(new InGroup(Set.of(2), Map.of(0, 19L))), new Fetched(0, 25, 0));
+    var child = parents.passed(2, 20);
+    assertWaits(child, Parents.STILL_MS / 3);
+    known = failedFuture(new IOException());
+    assertWaits(child, Parents.STILL_MS / 3);
+    know(List.of(new InGroup(Set.of(2), Map.of(0, 20L))));
+    assertEnds(child);
+  }
+
+  @Test
+  void aGroupThatNeverCommitsWaitsOnce() {
+    know(List.of(new InGroup(Set.of(1), Map.of())));
+    var child = parents.passed(1, 10);
+    assertWaits(child, Parents.STILL_MS - Parents.LOOK_MS);
+    assertEnds(child);
+    assertThat(parents.passed(1, 10)).isDone();
+  }
+
+  @Test
+  void aConsumerOfOnlyTheChildWaitsBrieflyAndOnlyAtItsStart() {
+    assertThat(parents.passed(0, 0)).isDone();
+    assertThat(parents.passed(1, 11)).isDone();
+    var child = parents.passed(1, 10);
+    assertWaits(child, Parents.LOOK_MS / 2);
+    assertEnds(child);
+  }
+
+  private void know(List<InGroup> members, Fetched... fetches) {
+    known = completedFuture(new Known(List.of(fetches), members));
+  }
+
+  private void assertWaits(CompletableFuture<Void> child, long forMs) {
+    loop.advance(forMs);
+    assertThat(child).isNotDone();
+  }
+
+  private void assertEnds(CompletableFuture<Void> child) {
+    loop.advance(2 * Parents.LOOK_MS);
+    assertThat(child).isDone();
+  }
+}
