@@ -2,17 +2,23 @@
 
 import itertools
 import json
+import time
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+
+import confluent_kafka as kafka
 
 import firth
 from dev_cluster import DevCluster, dev_cluster
 from follower import read_from_any
 from test_followers import tail
 from test_kafka_consumers import Place, consuming, create, kcat, stored, take, write
+from test_kafka_groups import connection, retried
 
 TABLE = "fleet.events"
+TIMED = "fleet.timed"
 BUCKETS = 4
 
 
@@ -33,12 +39,27 @@ def over_http(cluster: DevCluster, bucket: int, end: int) -> Iterable[dict[str, 
         offset = page.next
 
 
+def erase_timed_records(cluster: DevCluster) -> int:
+    """Returns the timestamp of the third record, which is over 10 s after the others'."""
+    cluster.firth("table", "create", TIMED, "n long", "--kafka", "json", "--buckets", "1")
+    producer = kafka.Producer(connection(cluster) | {"enable.idempotence": True})
+    for n, after_s in enumerate([0, 0, 10.1]):
+        time.sleep(after_s)
+        producer.produce(TIMED, "{}", timestamp=(now_ms := int(time.time() * 1000)))
+        assert producer.flush(120) == 0
+        cluster.read(TIMED, n + 1)
+    cluster.firth("erase", TIMED, "--where", "n<0")
+    return now_ms
+
+
 def test_followers_pass_erased_rows_also_at_the_end_of_a_bucket(tmp_path: Path) -> None:
     with (
         dev_cluster(tmp_path, 1, {"FIRTH_GRACE": "2s"}) as cluster,
         firth.Client(cluster.url) as client,
+        ThreadPoolExecutor() as meanwhile,
     ):
         create(cluster, TABLE, BUCKETS)
+        third_ms = meanwhile.submit(erase_timed_records, cluster)
         write(cluster, TABLE, (n if n % 3 else -n for n in range(1, 100)))
         write(cluster, TABLE, range(-200, -100))
         before = stored(cluster, TABLE, 199)
@@ -65,6 +86,8 @@ def test_followers_pass_erased_rows_also_at_the_end_of_a_bucket(tmp_path: Path) 
             write(cluster, TABLE, range(100, 140))
             after = stored(cluster, TABLE, len(kept) + 40)
             take(consumer, len(after), seen)
+            at_third = [kafka.TopicPartition(TIMED, 0, third_ms.result())]
+            assert retried(lambda: consumer.offsets_for_times(at_third, 30))[0].offset == 2
         assert seen == after
         assert kept | by_place(itertools.islice(behind, 40)) == after
         assert kept | by_place(tail(cluster, TABLE, 40, "--position", str(in_the_gap))) == after

@@ -43,10 +43,24 @@ def retried(call: Callable[[], Any]) -> Any:
     return eventually(attempt, "an answer from the coordinator", 120)
 
 
-def all_groups(admin: AdminClient) -> list[str] | None:
-    """The groups' names, or None if a node did not answer."""
+def unless_stalled(call: Callable[[], Any]) -> Any:
+    """Tries again only if no answer came, or a node said that the coordinator is changing."""
+
+    def attempt() -> Any:
+        try:
+            return call()
+        except kafka.KafkaException as failure:
+            name = failure.args[0].name()
+            assert name.startswith("_") or "COORDINATOR" in name or "TIMED_OUT" in name, failure
+
+    return eventually(attempt, "an answer about the group", 120)
+
+
+def all_groups(admin: AdminClient) -> list[str]:
     listed = admin.list_consumer_groups().result()
-    return None if listed.errors else [each.group_id for each in listed.valid]
+    if listed.errors:
+        raise kafka.KafkaException(listed.errors[0])
+    return [each.group_id for each in listed.valid]
 
 
 def group_offset(cluster: DevCluster, table: str, commit: int | None = None) -> int:
@@ -153,8 +167,8 @@ def test_members_share_a_table_and_read_each_row_once(
             assert second.numbers
 
             admin = AdminClient(connection(cluster))
-            assert retried(lambda: all_groups(admin)).count(table) == 1
-            found = retried(lambda: admin.describe_consumer_groups([table])[table].result())
+            assert unless_stalled(lambda: all_groups(admin)).count(table) == 1
+            found = unless_stalled(lambda: admin.describe_consumer_groups([table])[table].result())
             assert len(found.members) == 2
 
 

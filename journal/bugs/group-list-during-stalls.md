@@ -9,7 +9,7 @@ I made the same calls with single tries, on three nodes with a busy machine. The
 | Only busy | 256 | 0 | 0 | 0 |
 | One paused for 1 to 7 s, every 8 s | 200 | 9 | 2 | 3 |
 
-The errors were timeouts, lost connections and one `NOT_COORDINATOR`. They are right answers during a pause, so the test keeps its retries.
+The errors were timeouts, lost connections and one `NOT_COORDINATOR`. They are right answers during a pause, so the test still tries again after those. Any other error now fails it.
 
 **Cause** of the silent misses: a client asks every broker and adds the answers up. Each broker lists a share of the groups by its own list of well nodes, so a share is lost while brokers or the client differ on that list.
 
@@ -29,6 +29,12 @@ librdkafka's clients listed 12 groups for 50 s, while one of three nodes was pau
 
 **Cost:** lists fail far more often while nodes stall, as the table shows. Each broker also makes one call to each other for a list.
 
-**Still open:** librdkafka keeps its list of brokers for minutes, and a request does not say which it asks. A client that has not heard of a node that came over 5 s ago misses that node's share.
+## Clients with an old list of brokers
 
-**Tests:** `GroupListTest`, whose `aClientWithAnOldListOfBrokersGetsAllGroups` is expected to fail.
+librdkafka keeps its list for minutes, and a request does not say which brokers it asks. So a client that had not heard of a new node still missed that node's share.
+
+**Fix:** there are no shares any more. The broker that has been in every node's list for longest lists all groups, and the others none. If a client's list has any broker that has stayed well since, it has that one.
+
+**Cost:** one node reads all groups' records, and keeps a summary of each.
+
+**Tests:** `GroupListTest`.

@@ -10,6 +10,6 @@ A flag in place of the time would need no clock. But every later takeover of tha
 
 **Cost:** after a deletion, or a takeover that follows a rewind, a client with an older connection must send its commit again.
 
-**Still open:** a jump of the cluster's clock by over a minute, between the stored commit and a takeover, lets a late commit in. Without the clock, a tool's first rewind of an idle group would always be refused, and librdkafka's admin client does not retry. `aLateCommitUndoesNothingThoughTheClockHasJumpedAhead` is expected to fail.
+A jump of the clock still let a late commit in, until [a later fix](late-commit-after-a-clock-jump.md).
 
 **Test:** `CommittedOffsetsTest.aLateCommitUndoesNoRewindOrDeletionUnderAnyCoordinator`.

@@ -4,8 +4,8 @@
 
 **Cause:** the node took its acknowledgement for heard if a refusal explained the new epoch, or if the batch had two equal records. Both were guesses.
 
-**Fix:** both guesses are deleted. An acknowledgement counts as heard only for Java's producer, which closes a connection whose answer is late.
+**Fix:** both guesses are deleted. An acknowledgement counts as heard only for Java's producer, which closes a connection whose answer is late. [That went too](java-producer-doubled-at-a-new-leader.md), later.
 
 **Cost:** after any failed record, librdkafka gets "may be stored" for a new record that equals a recent one to the millisecond. One case of [an earlier bug](one-refused-record-stopped-librdkafka.md) therefore fails a good record again, though the producer goes on.
 
-**Test:** `ProduceTest.anAcknowledgedRecordMayComeAgainUnlessItsAnswerMayHaveBeenIgnored`, with batches built by hand. I did not bring the double about with the stock client.
+**Test:** `ProduceTest.noClientStoresAnAcknowledgedRecordAgainInANewEpoch`, with batches built by hand. I did not bring the double about with the stock client.

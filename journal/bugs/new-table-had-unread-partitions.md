@@ -4,4 +4,13 @@
 
 **A fix that failed:** after a doubling, a Fetch gets one error, so that its client looks up the partitions. I gave the same error for a successor with more buckets. Its unit test passed, but the real members lacked the same 138 rows, so I took it out.
 
-**Still open.** My guess is that librdkafka rebalances only at its own refresh, every five minutes by default (`topic.metadata.refresh.interval.ms`). I did not wait that long, and no test shows this yet.
+The second test of the clients then showed Java's members waiting 275 s, where 0.4.0 took 3 s. Their leader had no partition of the table.
+
+**Cause:** only a `classic` group's leader starts a rebalance for new partitions, and nothing made it look.
+
+**Fix:** the coordinator looks the group's tables up every 10 s, as it does under the `consumer` protocol. If a table has more partitions than are assigned, it starts one rebalance.
+Java's leader assigns by the metadata that it has, so a member that fetches from the table is made leader.
+
+**Cost:** one read of each table's head every 10 s for each `classic` group. A group whose assignor leaves out the last partitions is rebalanced once by each coordinator.
+
+**Test:** `ClassicProtocolTest.membersAreAskedOnceToAssignThePartitionsThatTheirLeaderHasMissed`.

@@ -13,21 +13,18 @@ In 0.4.0 a match stopped librdkafka for good, and Java's producer was not checke
 | `UNKNOWN_PRODUCER_ID`, as a question | librdkafka sends a fresh record again, and so proves it new, but stops for good if the record was ever retried. |
 | `UNKNOWN_SERVER_ERROR`, with "may be stored" | Chosen. Both clients fail that batch, begin another epoch and go on. |
 
-## Nothing is compared if the producer has heard every answer
+## No acknowledgement counts as heard
 
-The node tells the owner which batch this connection last acknowledged. If that is the producer's latest, an equal record is a new one.
-
-That alone would be wrong for librdkafka with `socket.max.fails=0`, which keeps a connection after a timeout and ignores its late answers. It would double records that 0.4.0 caught.
-So an acknowledgement counts only if the client calls itself `apache-kafka-java`. That producer always closes such a connection.
-
-Two earlier versions tried to trust librdkafka too:
+If the producer had heard every answer, an equal record would be a new one. But librdkafka with `socket.max.fails=0` keeps a connection after a timeout, and ignores its late answers. Three versions guessed what was heard:
 
 | An acknowledgement counted | Verdict |
 |---|---|
 | If the connection had also refused a batch in that epoch | It doubled 397 records in the run below. A request times out with its first record, and its other records come back. |
 | The same for a batch of one record, or if the new batch had two equal records | It doubled none in that run, but [still could](../bugs/librdkafka-ignored-an-acknowledgement.md). A double is worse than an error. |
+| If the client calls itself `apache-kafka-java` | It [doubled a record](../bugs/java-producer-doubled-at-a-new-leader.md) after a change of leader. |
 
-So a new record that equals a recent one to the millisecond gets the error, in Java only after a lost connection. The bytes on the wire cannot tell it from a repeat.
+So a new record that equals a recent one to the millisecond gets the error. No rule can avoid that without doubling records. Take a batch A that is acknowledged, a batch B that is refused, and A's record again in a new epoch.
+One producer heard A's answer, and its program sent an equal record. Another timed A out, ignored the answer, and renumbered A because of B. Both send the same bytes on one connection, and the record must be stored only for the first.
 A librdkafka producer that goes on sending that record with a fixed timestamp gets the error each time. `ProduceTest.aNewRecordOfLibrdkafkaIsStoredThoughItEqualsARecentOne` is expected to fail.
 
 ## With real clients

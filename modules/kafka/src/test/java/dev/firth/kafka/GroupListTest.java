@@ -25,7 +25,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client has been told of one broker, and a second has come since. */
 @Timeout(120)
@@ -61,7 +60,7 @@ class GroupListTest {
   }
 
   @Test
-  void noBrokerListsItsShareUntilAllHaveNamedTheSameBrokersForAWhile() throws Exception {
+  void noBrokerAnswersUntilAllHaveNamedTheSameBrokersForAWhile() throws Exception {
     try (Socket second = new Socket(InetAddress.getLoopbackAddress(), cluster.kafkaPort(1));
         Admin admin = Admin.create(cluster.config())) {
       var codes = List.of(list(client).errorCode(), list(second).errorCode());
@@ -75,9 +74,6 @@ class GroupListTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ListGroups does not say which brokers the client asks",
-      withExceptions = AssertionError.class)
   void aClientWithAnOldListOfBrokersGetsAllGroups() throws Exception {
     ListGroupsResponseData answer;
     do {

@@ -38,4 +38,10 @@ public interface CommittedRows {
    * time. It is as high as the table's history can show.
    */
   CompletableFuture<Long> offsetAt(TableRef table, int bucket, long timeMs);
+
+  /**
+   * The time that {@link #offsetAt} goes by. It is earlier than the one given if an erasure has
+   * expired that one's versions.
+   */
+  CompletableFuture<Long> recordedTime(TableRef table, long timeMs);
 }

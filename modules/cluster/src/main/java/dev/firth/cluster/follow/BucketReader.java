@@ -55,6 +55,9 @@ public interface BucketReader {
   /** The same table, with the starts of buckets that its head lacks, as found in its files. */
   CompletableFuture<StreamTable> withStarts(StreamTable table);
 
+  /** See {@link CommittedRows#recordedTime}. */
+  CompletableFuture<Long> recordedTime(TableRef table, long timeMs);
+
   /** The lowest offset that can be read. */
   CompletableFuture<Long> earliest(TableRef table, int bucket);
 

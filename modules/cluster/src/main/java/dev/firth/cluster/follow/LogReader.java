@@ -134,6 +134,11 @@ public final class LogReader implements BucketReader {
   }
 
   @Override
+  public CompletableFuture<Long> recordedTime(TableRef table, long timeMs) {
+    return offset(table, 0, _ -> committed.recordedTime(table, timeMs));
+  }
+
+  @Override
   public Optional<String> ownerUrl(TableRef table, int bucket) {
     return Optional.ofNullable(routes.get(new BucketLoad.Key(table, bucket)))
         .flatMap(BucketRoute::remoteOwnerUrl);

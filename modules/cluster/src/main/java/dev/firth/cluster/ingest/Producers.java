@@ -65,7 +65,6 @@ final class Producers {
     long answeredThrough = ProducerIds.unwrap(batch.batch().answeredThrough(), highest);
     if (batch.batch().recordHashes().hasRemaining()
         && highest != 0
-        && highest != answeredThrough
         && ProducerIds.epoch(number) > ProducerIds.epoch(highest)) {
       if (bucket.beforeLookUp(writer + ":" + highest) instanceof CompletableFuture<Void> wait) {
         return wait;

@@ -15,8 +15,11 @@ import dev.firth.tables.BucketPage;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -34,7 +37,15 @@ final class TimeSearch {
   private static final int PAGE_BYTES = 256 << 10;
   private static final int PAGES_AT_ONCE = 64;
 
-  private record Search(StreamTable table, int bucket, long timeMs, long end, long untilMs) {}
+  private record Question(TableRef table, int bucket, long timeMs) {}
+
+  /** It passes over the records that are stamped from {@code sinceMs} up to {@code timeMs}. */
+  private record Search(
+      StreamTable table, int bucket, long sinceMs, long timeMs, long end, long untilMs) {
+    Question question() {
+      return new Question(table.ref(), bucket, timeMs);
+    }
+  }
 
   /** What one page had, and where the next begins. */
   private record Step(Optional<Position> found, long next) {}
@@ -42,6 +53,10 @@ final class TimeSearch {
   private final Loop loop;
   private final BucketReader reader;
   private final Gate pages = new Gate(PAGES_AT_ONCE);
+
+  /** How far unfinished searches have come. One behind an erasure can take many requests. */
+  private final SequencedMap<Question, Long> reached = new LinkedHashMap<>();
+
   private int underWay;
 
   TimeSearch(Loop loop, BucketReader reader) {
@@ -51,10 +66,33 @@ final class TimeSearch {
 
   /** It reads no more after {@code untilMs}, and fails. */
   CompletableFuture<Position> find(StreamTable table, int bucket, long timeMs, long untilMs) {
+    CompletableFuture<Long> recorded = reader.recordedTime(table.ref(), timeMs);
     return Futures.both(
         reader.offsetAt(table.ref(), bucket, timeMs),
         reader.latest(table.ref(), bucket),
-        (from, end) -> search(new Search(table, bucket, timeMs, end, untilMs), from));
+        (from, end) ->
+            recorded.thenCompose(
+                fromMs ->
+                    resume(
+                        new Search(table, bucket, fromMs - JUST_BEFORE_MS, timeMs, end, untilMs),
+                        from)));
+  }
+
+  private CompletableFuture<Position> resume(Search search, long from) {
+    return search(search, Math.max(from, reached.getOrDefault(search.question(), from)))
+        .thenApply(
+            found -> {
+              reached.remove(search.question());
+              return found;
+            });
+  }
+
+  private CompletableFuture<Position> goOn(Search search, long from) {
+    reached.putLast(search.question(), from);
+    if (reached.size() > BucketReader.MAX_CALLS) {
+      reached.pollFirstEntry();
+    }
+    return search(search, from);
   }
 
   private CompletableFuture<Position> search(Search search, long from) {
@@ -74,7 +112,7 @@ final class TimeSearch {
             step ->
                 step.found()
                     .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> search(search, step.next())));
+                    .orElseGet(() -> goOn(search, step.next())));
   }
 
   private CompletableFuture<Step> step(Search search, long from) {
@@ -85,17 +123,18 @@ final class TimeSearch {
             from,
             PAGE_BYTES,
             search.untilMs() - loop.nowMs())
-        .thenCompose(page -> loop.serve(() -> new Step(first(page, search.timeMs()), page.next())));
+        .thenCompose(page -> loop.serve(() -> new Step(first(page, search), page.next())));
   }
 
-  private static Optional<Position> first(BucketPage page, long timeMs) {
+  private static Optional<Position> first(BucketPage page, Search search) {
+    long timeMs = search.timeMs();
     RecordColumns columns = new RecordColumns(page.table());
     for (LoggedRows run : page.rows()) {
       ByteBuffer rows = RowBytes.littleEndian(run.bytes());
       int at = rows.position();
       for (int row = 0; row < run.rowCount(); row++) {
         long ownMs = columns.timestampMs(rows, at);
-        if (ownMs >= timeMs || ownMs < Math.max(0, timeMs - JUST_BEFORE_MS)) {
+        if (ownMs >= timeMs || ownMs < Math.max(0, search.sinceMs())) {
           return Optional.of(new Position(run.offset() + row, Math.max(ownMs, timeMs)));
         }
         at = RowBytes.skip(columns.row, rows, at);

@@ -29,6 +29,9 @@ final class ClassicMembers {
   private final Map<String, ClassicMember> members = new LinkedHashMap<>();
   private final Map<String, Long> heardMs = new HashMap<>();
 
+  /** By table. Null after a change, since counting them parses every assignment. */
+  private @Nullable Map<String, Integer> assignedPartitions;
+
   ClassicMembers(List<ClassicMember> saved, LongSupplier clockMs) {
     this.clockMs = clockMs;
     saved.forEach(this::put);
@@ -69,11 +72,13 @@ final class ClassicMembers {
 
   void put(ClassicMember member) {
     members.put(member.id(), member);
+    assignedPartitions = null;
     hear(member.id());
   }
 
   void remove(String id) {
     members.remove(id);
+    assignedPartitions = null;
     heardMs.remove(id);
   }
 
@@ -99,6 +104,7 @@ final class ClassicMembers {
                         - m.assignment().remaining())
             .sum();
     room.take(growth * 4 / 3, Errors.GROUP_MAX_SIZE_REACHED);
+    assignedPartitions = null;
     members.replaceAll(
         (id, member) -> new ClassicMember(id, member.joined(), byMember.getOrDefault(id, NOTHING)));
   }
@@ -112,12 +118,23 @@ final class ClassicMembers {
   }
 
   int assignedPartitions(String table) {
+    if (assignedPartitions == null) {
+      assignedPartitions =
+          stream()
+              .flatMap(ClassicMember::partitions)
+              .collect(
+                  Collectors.toMap(TopicPartition::topic, each -> each.partition() + 1, Math::max));
+    }
+    return assignedPartitions.getOrDefault(table, 0);
+  }
+
+  /** Some member must have a partition of the table. */
+  ClassicMember readerOf(String table) {
     return stream()
-        .flatMap(ClassicMember::partitions)
-        .filter(partition -> partition.topic().equals(table))
-        .mapToInt(partition -> partition.partition() + 1)
-        .max()
-        .orElse(0);
+        .filter(
+            member -> member.partitions().anyMatch(partition -> partition.topic().equals(table)))
+        .findFirst()
+        .orElseThrow();
   }
 
   Stream<Set<Integer>> partitionsOf(Positions.Reader reader) {

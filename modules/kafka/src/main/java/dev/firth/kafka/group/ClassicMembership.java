@@ -84,6 +84,10 @@ final class ClassicMembership implements Membership {
   /** IDs that have been handed out and not yet used, with the time until which they may be. */
   private final Map<String, Long> offeredIds = new HashMap<>();
 
+  /** The tables as they were when the members were last asked to assign all their partitions. */
+  private final Map<String, ConsumerMembership.Shape> announced = new HashMap<>();
+
+  private long lookedUpMs;
   private long phaseBeganMs;
 
   ClassicMembership(Saved saved, LongSupplier clockMs, Supplier<String> nonces, Room room) {
@@ -170,6 +174,38 @@ final class ClassicMembership implements Membership {
     hear(request.memberId(), request.groupInstanceId(), request.generationId());
     if (phase == Phase.JOINING) {
       throw Errors.REBALANCE_IN_PROGRESS.exception();
+    }
+  }
+
+  /** Whether it is time to look the tables up again. If so, that time starts anew. */
+  boolean beginsLookUp() {
+    boolean due = clockMs.getAsLong() - lookedUpMs >= LOOK_UP_MS;
+    lookedUpMs = due ? clockMs.getAsLong() : lookedUpMs;
+    return due;
+  }
+
+  /**
+   * Whether it has partitions that the leader seems not to know. An assignor may skip some, so this
+   * holds once.
+   */
+  boolean hasMissed(Topic topic) {
+    int assigned = assignedPartitions(topic.name());
+    return phase == Phase.STABLE
+        && assigned > 0
+        && assigned < topic.partitions()
+        && !topic.shape().equals(announced.get(topic.name()));
+  }
+
+  /**
+   * Only a member that fetches from a table hears soon of its new partitions, so one is made
+   * leader.
+   */
+  void assignIfMissed(Topic topic) {
+    if (hasMissed(topic)) {
+      announced.keySet().retainAll(tables());
+      announced.put(topic.name(), topic.shape());
+      leader = members.readerOf(topic.name()).id();
+      rebalance();
     }
   }
 

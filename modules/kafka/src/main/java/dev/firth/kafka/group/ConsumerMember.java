@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One member of a {@link ConsumerMembership}, on its way to its target. */
 final class ConsumerMember {
-  private static final long LOOK_UP_MS = 10_000;
 
   /** A static member has an instance ID. */
   record Client(@Nullable String instanceId, String clientId, String host) {}
@@ -127,7 +126,7 @@ final class ConsumerMember {
 
   /** Whether it is time to look its tables up again. If so, that time starts anew. */
   boolean beginsLookUp(long nowMs) {
-    boolean due = nowMs - lookedUpMs >= LOOK_UP_MS;
+    boolean due = nowMs - lookedUpMs >= Membership.LOOK_UP_MS;
     lookedUpMs = due ? nowMs : lookedUpMs;
     return due;
   }

@@ -152,7 +152,7 @@ final class ConsumerMembership implements Membership {
     boolean changed = members.size() != count || !wanted.equals(member.subscription);
     member.subscription = wanted;
     for (Topic topic : topics == null ? List.<Topic>of() : topics.values()) {
-      Shape shape = new Shape(topic.uuid(), topic.partitions());
+      Shape shape = topic.shape();
       Shape old = shapes.put(topic.name(), shape);
       changed |= !shape.equals(old);
       if (old != null && !old.uuid().equals(topic.uuid())) {

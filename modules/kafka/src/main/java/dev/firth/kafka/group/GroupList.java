@@ -2,7 +2,6 @@ package dev.firth.kafka.group;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.firth.kafka.metadata.Broker;
 import dev.firth.kafka.metadata.Brokers;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
@@ -22,7 +21,7 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Answers ListGroups from the records on the store. Clients ask every broker and add the answers
- * up, so each lists its own share of the groups, whether or not it coordinates them.
+ * up, so the {@linkplain Brokers#senior senior} one lists all groups, and the others none.
  */
 final class GroupList {
   /** What is kept of a record, so that it is read again only once it has changed. */
@@ -67,17 +66,17 @@ final class GroupList {
 
   private CompletableFuture<List<Summary>> readAll(String prefix) {
     Gate loads = new Gate(GroupLimits.LOADS_AT_ONCE);
-    return storage
-        .list(prefix)
-        .thenCombine(
-            brokers.agreed(),
-            (all, sharers) ->
+    return brokers
+        .senior()
+        .thenCompose(
+            senior ->
+                senior.equals(brokers.self())
+                    ? storage.list(prefix)
+                    : completedFuture(List.<Listed>of()))
+        .thenApply(
+            all ->
                 all.stream()
-                    .filter(
-                        object ->
-                            GroupRecord.groupOf(object.key())
-                                .filter(id -> isOwn(id, sharers))
-                                .isPresent())
+                    .filter(object -> GroupRecord.groupOf(object.key()).isPresent())
                     .toList())
         .thenCompose(own -> Futures.map(own, object -> summarize(object, loads)))
         .thenApply(
@@ -88,10 +87,6 @@ final class GroupList {
                           Collectors.toMap(s -> s.listed().groupId(), s -> s, (first, _) -> first));
               return summaries;
             });
-  }
-
-  private boolean isOwn(String group, List<Broker> sharers) {
-    return sharers.get(Math.floorMod(group.hashCode(), sharers.size())).equals(brokers.self());
   }
 
   private CompletableFuture<Summary> summarize(Listed object, Gate loads) {

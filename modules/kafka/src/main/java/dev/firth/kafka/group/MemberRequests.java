@@ -66,11 +66,36 @@ final class MemberRequests {
       Coordinator coordinator, Sender sender, HeartbeatRequestData request) {
     var outcome =
         Futures.done()
-            .thenRun(() -> classic(coordinator, sender, request.memberId()).heartbeat(request))
+            .thenRun(
+                () -> {
+                  ClassicMembership members = classic(coordinator, sender, request.memberId());
+                  members.heartbeat(request);
+                  if (members.beginsLookUp()) {
+                    findMissedPartitions(coordinator, sender, members);
+                  }
+                })
             .thenApply(_ -> new HeartbeatResponseData());
     return coordinator.isCurrent() && !outcome.isCompletedExceptionally()
         ? outcome
         : coordinator.applyAndWait(() -> outcome);
+  }
+
+  /** No request waits for this. After a failure, the next look will do. */
+  private void findMissedPartitions(
+      Coordinator coordinator, Sender sender, ClassicMembership members) {
+    var _ =
+        topics
+            .lookUp(sender, members.tables().stream().limit(GroupLimits.TABLES))
+            .thenCompose(
+                found ->
+                    Futures.each(
+                        found.values().stream().filter(members::hasMissed).toList(),
+                        topic ->
+                            coordinator.apply(
+                                () -> {
+                                  members.assignIfMissed(topic);
+                                  return topic;
+                                })));
   }
 
   CompletableFuture<LeaveGroupResponseData> leave(

@@ -14,6 +14,9 @@ sealed interface Membership permits ClassicMembership, ConsumerMembership {
   /** The size of a member in the record, apart from its text and its partitions. */
   int MEMBER_BYTES = 256;
 
+  /** How often members' tables are looked up, to find new partitions. */
+  long LOOK_UP_MS = 10_000;
+
   boolean isEmpty();
 
   GroupState state();

@@ -14,6 +14,10 @@ record Topic(String name, UUID uuid, int firstPartitions, List<Long> starts) {
     return starts.size();
   }
 
+  ConsumerMembership.Shape shape() {
+    return new ConsumerMembership.Shape(uuid, partitions());
+  }
+
   boolean has(int partition) {
     return partition >= 0 && partition < partitions();
   }

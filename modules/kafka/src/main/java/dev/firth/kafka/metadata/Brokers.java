@@ -8,12 +8,15 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Timing;
 import dev.firth.server.NodeServices;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
 
 /** The nodes that seem well and have a Kafka port. Used on the loop, but for {@link #self}. */
@@ -24,21 +27,30 @@ public final class Brokers {
   private static final long FRESH_MS = 100;
   private static final String READ_SETTLED = "kafka-brokers";
 
-  /** The IDs that have been in all of a node's recent lists. */
-  private record Settled(List<Integer> ids) {}
+  /**
+   * The IDs that have been in all of a node's recent lists, each with a time of day since which it
+   * has.
+   */
+  private record Settled(Map<Integer, Long> sinceMs) {}
+
+  /** Until when a list that lacked a broker was in use, by both clocks. */
+  private record Lacked(long untilMs, long untilWallMs) {}
 
   private final NodeServices services;
   private final Broker self;
+  private final long startedWallMs;
   private Map<String, Broker> byUrl = Map.of();
   private List<Broker> all = List.of();
 
-  /** By ID, until when a list that lacked the broker was in use. */
-  private final Map<Integer, Long> lackedUntilMs = new HashMap<>();
+  /** By ID. */
+  private final Map<Integer, Lacked> lacked = new HashMap<>();
 
   private long staleAtMs = Long.MIN_VALUE;
+  private long listedWallMs;
 
   public Brokers(NodeServices services) {
     this.services = services;
+    startedWallMs = services.node().wallMs();
     self = Broker.at(requireNonNull(services.settings().node().kafka()));
     services.peers().serve(READ_SETTLED, _ -> completedFuture(Json.write(settled())));
   }
@@ -60,23 +72,32 @@ public final class Brokers {
   }
 
   /**
-   * As {@link #all}, but fails unless each of them has been naming them all to its clients. Nodes
-   * differ for a while on which are well.
+   * The one that has been in all lists for longest, which even a client with an old list knows.
+   * Fails unless each broker has been naming them all to its clients. Nodes differ for a while on
+   * which are well.
    */
-  public CompletableFuture<List<Broker>> agreed() {
+  public CompletableFuture<Broker> senior() {
     List<Broker> own = all();
     if (own.equals(List.of(self))) {
-      return completedFuture(own);
+      return completedFuture(self);
     }
     List<Integer> ids = own.stream().map(Broker::id).toList();
     return Futures.map(List.copyOf(byUrl.keySet()), this::settledAt)
         .thenApply(
             answers -> {
-              if (answers.stream().allMatch(answer -> answer.ids().containsAll(ids))) {
-                return own;
+              if (answers.stream().allMatch(answer -> answer.sinceMs().keySet().containsAll(ids))) {
+                return Collections.min(
+                    own, Comparator.comparingLong(broker -> sinceMs(answers, broker)));
               }
               throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
             });
+  }
+
+  private static long sinceMs(List<Settled> answers, Broker broker) {
+    return answers.stream()
+        .mapToLong(answer -> requireNonNull(answer.sinceMs().get(broker.id())))
+        .max()
+        .orElseThrow();
   }
 
   private CompletableFuture<Settled> settledAt(String url) {
@@ -92,10 +113,9 @@ public final class Brokers {
     refresh();
     long sinceMs = services.loop().nowMs() - SETTLING_MS;
     return new Settled(
-        lackedUntilMs.entrySet().stream()
-            .filter(lacked -> lacked.getValue() <= sinceMs)
-            .map(Map.Entry::getKey)
-            .toList());
+        lacked.entrySet().stream()
+            .filter(each -> each.getValue().untilMs() <= sinceMs)
+            .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().untilWallMs())));
   }
 
   /** If two addresses hash to one ID, the second is left out. Others then forward to its node. */
@@ -114,8 +134,15 @@ public final class Brokers {
       }
     }
     all = List.copyOf(byId.values());
-    lackedUntilMs.keySet().retainAll(byId.keySet());
-    byId.keySet().forEach(id -> lackedUntilMs.putIfAbsent(id, staleAtMs));
+    lacked.keySet().retainAll(byId.keySet());
+    byId.keySet()
+        .forEach(
+            id ->
+                lacked.putIfAbsent(
+                    id,
+                    new Lacked(
+                        staleAtMs, Math.max(listedWallMs, id == self.id() ? startedWallMs : 0))));
+    listedWallMs = services.node().wallMs();
     staleAtMs = services.loop().nowMs() + FRESH_MS;
   }
 }

@@ -76,10 +76,7 @@ final class Apis {
         0,
         4,
         ApiVersionsRequestData.class,
-        (request, call) -> {
-          call.session().noteClientSoftware(request.clientSoftwareName());
-          return completedFuture(list().setErrorCode(error.code()));
-        });
+        (_, _) -> completedFuture(list().setErrorCode(error.code())));
   }
 
   private ApiVersionsResponseData list() {

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -70,7 +71,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private int unansweredQueries;
   private boolean advancing;
 
-  Connection(Channel channel, Apis apis, BodyBudget budget, BodyBudget answers, Traffic traffic) {
+  Connection(
+      Channel channel,
+      Apis apis,
+      BodyBudget budget,
+      BodyBudget answers,
+      Traffic traffic,
+      LongSupplier wallMs) {
     this.channel = channel;
     this.apis = apis;
     this.budget = budget;
@@ -78,7 +85,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.traffic = traffic;
     Runnable closer = Refusals.closer(channel);
     frames = new FrameReader(() -> budget.openFor(closer));
-    session = new Session(channel, this::advance);
+    session = new Session(channel, this::advance, wallMs);
   }
 
   @Override

@@ -46,6 +46,7 @@ public final class KafkaPort extends ChannelInitializer<SocketChannel> {
         .pipeline()
         .addLast(
             new IdleStateHandler(0, 0, IDLE_S),
-            new Connection(channel, apis, services.bodies(), answers, traffic));
+            new Connection(
+                channel, apis, services.bodies(), answers, traffic, services.node()::wallMs));
   }
 }

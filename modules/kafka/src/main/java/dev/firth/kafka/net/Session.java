@@ -10,6 +10,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** One client's connection, as handlers see it. Any thread may call. */
@@ -18,13 +19,16 @@ public final class Session {
 
   private final long number = OPENED.incrementAndGet();
   private final long openedNs = System.nanoTime();
+  private final LongSupplier wallMs;
+  private final long openedWallMs;
   private final Channel channel;
   private final Runnable resumed;
   private final Map<Class<?>, Object> states = new ConcurrentHashMap<>();
   private final AtomicInteger pauses = new AtomicInteger();
-  private volatile boolean heedsAnswers;
 
-  Session(Channel channel, Runnable resumed) {
+  Session(Channel channel, Runnable resumed, LongSupplier wallMs) {
+    this.wallMs = wallMs;
+    this.openedWallMs = wallMs.getAsLong();
     this.channel = channel;
     this.resumed = resumed;
   }
@@ -34,9 +38,14 @@ public final class Session {
     return number;
   }
 
-  /** How long ago it was opened. */
+  /**
+   * How long ago it was opened. Stored commits are dated by the cluster's time of day, so a jump of
+   * that must age a connection as much as it ages them.
+   */
   public long ageMs() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNs);
+    return Math.max(
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNs),
+        wallMs.getAsLong() - openedWallMs);
   }
 
   /** The connection's thread. */
@@ -49,18 +58,6 @@ public final class Session {
     return channel.remoteAddress() instanceof InetSocketAddress address
         ? address.getHostString()
         : "";
-  }
-
-  /**
-   * Whether the client is known to close a connection whose answers are late. Java's does, but
-   * librdkafka can be set to keep it and ignore them.
-   */
-  public boolean heedsAnswers() {
-    return heedsAnswers;
-  }
-
-  void noteClientSoftware(String name) {
-    heedsAnswers = name.equals("apache-kafka-java");
   }
 
   /** What a handler keeps for this connection: one object of each class, made on first use. */

@@ -17,31 +17,18 @@ final class EarlierBatches {
   /** Sequence numbers wrap at 2^31, so a longer step forward is a step back. */
   private static final int LONGEST_STEP = 1 << 30;
 
-  private record Acknowledged(long producerId, long through) {}
-
-  private @Nullable Acknowledged acknowledged;
   private Batch.@Nullable Start last;
   private int lastCount;
   private CompletableFuture<Boolean> knownThroughLast = completedFuture(false);
 
   /**
    * How far the producer has heard its answers, as a {@linkplain ProducerIds number} or 0. Ask this
-   * before noting the batch.
-   *
-   * @param heedsAnswers whether the client takes in every answer on a connection that it keeps
+   * before noting the batch. An acknowledgement shows nothing, as it may be lost or ignored.
    */
-  long heardBefore(Batch.Start batch, boolean heedsAnswers) {
-    if (batch.sequence() != 0) {
-      return goesBack(batch) ? ProducerIds.number(batch.epoch(), batch.sequence()) : 0;
-    }
-    return heedsAnswers && acknowledged != null && acknowledged.producerId() == batch.producerId()
-        ? acknowledged.through()
+  long heardBefore(Batch.Start batch) {
+    return batch.sequence() != 0 && goesBack(batch)
+        ? ProducerIds.number(batch.epoch(), batch.sequence())
         : 0;
-  }
-
-  void acknowledge(Batch.Start batch, int count) {
-    long through = ProducerIds.number(batch.epoch(), (long) batch.sequence() + count);
-    acknowledged = new Acknowledged(batch.producerId(), through);
   }
 
   /** A producer that goes back begins with its first unanswered batch. */

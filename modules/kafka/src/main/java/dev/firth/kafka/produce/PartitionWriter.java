@@ -80,7 +80,7 @@ final class PartitionWriter {
     CompletableFuture<Long> previous = lastAnswer.isDone() ? completedFuture(0L) : lastAnswer;
     CompletableFuture<Long> answer = new CompletableFuture<>();
     lastAnswer = answer;
-    long heard = earlier.heardBefore(batch.start(), call.session().heedsAnswers());
+    long heard = earlier.heardBefore(batch.start());
     Consumer<Throwable> fail = failing(batch, answer);
     // The client will send the earlier batch again, and this one must not overtake it.
     Futures.on(
@@ -134,7 +134,6 @@ final class PartitionWriter {
             batch.start(),
             batch.count(),
             answer.handle((_, error) -> error == null || !isRetriable(error)));
-    Futures.on(answer, _ -> earlier.acknowledge(batch.start(), batch.count()), _ -> {});
     return error ->
         Futures.on(
             isRetriable(error) ? completedFuture(true) : mayRefuse,

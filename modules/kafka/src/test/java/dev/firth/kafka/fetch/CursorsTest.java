@@ -192,6 +192,11 @@ class CursorsTest {
 
   private final class Reader implements BucketReader {
     @Override
+    public CompletableFuture<Long> recordedTime(TableRef table, long timeMs) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Void> confirm(TableRef table) {
       return table.equals(ref)
           ? completedFuture(null)

@@ -13,6 +13,7 @@ import static dev.firth.kafka.group.Requests.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.runtime.Futures;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,28 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 class ClassicProtocolTest extends GroupStories {
+  @Test
+  void membersAreAskedOnceToAssignThePartitionsThatTheirLeaderHasMissed() {
+    JoinGroupResponseData joined = joinAlone();
+    assertThat(heartbeatsThroughALookUp(joined)).containsOnly(Errors.NONE);
+
+    cluster.create(TABLE, 8, 1_000);
+    assertThat(heartbeatsThroughALookUp(joined)).endsWith(Errors.REBALANCE_IN_PROGRESS);
+
+    JoinGroupResponseData again = cluster.ask(node, join(joined.memberId()));
+    assertThat(assigned(again)).hasSize(4);
+    assertThat(heartbeatsThroughALookUp(again)).containsOnly(Errors.NONE);
+  }
+
+  private List<Errors> heartbeatsThroughALookUp(JoinGroupResponseData joined) {
+    List<Errors> answers = new ArrayList<>();
+    do {
+      loop.advance(Membership.LOOK_UP_MS / 10);
+      answers.add(error(heartbeat(joined)));
+    } while (answers.size() < 15 && answers.getLast() == Errors.NONE);
+    return answers;
+  }
+
   @Test
   void aSecondMemberGetsHalfAndTheFirstCommitsBeforeItGivesThemUp() {
     JoinGroupResponseData first = joinAlone();

@@ -11,6 +11,8 @@ import static dev.firth.kafka.group.Requests.sender;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.cluster.follow.Restores;
+import dev.firth.kafka.net.Session;
+import dev.firth.kafka.net.Sessions;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access;
@@ -136,11 +138,30 @@ class CommittedOffsetsTest extends GroupStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new coordinator dates the stored commits by the time of day",
-      withExceptions = AssertionError.class)
   void aLateCommitUndoesNothingThoughTheClockHasJumpedAhead() {
-    aLateCommitUndoesNothingAtTheNextCoordinator(600_000);
+    requireLateCommitRefused(0, 600_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Two jumps that cancel out age the stored commit, and not the connection",
+      withExceptions = AssertionError.class)
+  void aLateCommitUndoesNothingThoughTheClockHasJumpedBackAndAhead() {
+    requireLateCommitRefused(-600_000, 0);
+  }
+
+  private void requireLateCommitRefused(long errorAtCommitMs, long errorLaterMs) {
+    Session session = Sessions.open(() -> node.wallMs());
+    Sender.Link abandoned = connect();
+    node.clockErrorMs = errorAtCommitMs;
+    assertThat(over(connect(), commit(0, 9))).isEqualTo(Errors.NONE);
+    failOver();
+    node.clockErrorMs = errorLaterMs;
+    assertThat(cluster.offsets(node, 0)).containsExactly(9L);
+
+    Sender.Link late = abandoned.openedAt(loop.nowMs() - session.ageMs());
+    assertThat(over(late, commit(0, 7))).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(cluster.offsets(node, 0)).containsExactly(9L);
   }
 
   /** Clients such as librdkafka before 2.1 know no leader epochs. */

@@ -233,7 +233,7 @@ class ConnectionTest {
     Traffic traffic = new Traffic();
     Apis apis = new Apis(served, new Sasl(new Gate(tokens, true), traffic));
     EmbeddedChannel opened = new EmbeddedChannel();
-    opened.pipeline().addLast(new Connection(opened, apis, budget, budget, traffic));
+    opened.pipeline().addLast(new Connection(opened, apis, budget, budget, traffic, () -> 0));
     return opened;
   }
 

@@ -41,7 +41,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches that are built by hand, as stock clients send them only after failures. */
@@ -108,6 +108,21 @@ class ProduceTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A new epoch is compared with five batches, which is one connection's limit",
+      withExceptions = AssertionError.class)
+  void aRecordIsNotDoubledThoughANewLeaderHasTakenManyBatchesSince() throws Exception {
+    String topic = "test.led";
+    cluster.createTable(topic, "n int", BY_PRODUCER);
+    for (int n = 0; n < 6; n++) {
+      assertThat(offsetOf(Math.min(n, 1), topic, batch(0, n, numbered(n, n + 1)))).isEqualTo(n);
+    }
+
+    assertThat(errorOf(1, topic, batch(1, 0, numbered(0, 1))))
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  @Test
   void otherRecordsNeverPassForARetryThoughTheLastIsTheSame() throws Exception {
     String topic = "test.reused";
     cluster.createTable(topic, "n int", BY_PRODUCER);
@@ -131,10 +146,9 @@ class ProduceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"apache-kafka-java,NONE", "librdkafka,UNKNOWN_SERVER_ERROR"})
-  void anAcknowledgedRecordMayComeAgainUnlessItsAnswerMayHaveBeenIgnored(
-      String software, Errors expected) throws Exception {
-    assertThat(answersToEqualRecords(software)).containsExactly(expected, expected, expected);
+  @ValueSource(strings = {"apache-kafka-java", "librdkafka"})
+  void noClientStoresAnAcknowledgedRecordAgainInANewEpoch(String software) throws Exception {
+    assertThat(answersToEqualRecords(software)).containsOnly(Errors.UNKNOWN_SERVER_ERROR);
   }
 
   @Test

@@ -41,7 +41,7 @@ class RefusedBatchTest {
 
       assertThatThrownBy(bad::get).hasCauseInstanceOf(InvalidRecordException.class);
       assertThat(slow.get().offset()).isEqualTo(1);
-      assertThat(producer.send(record("{}")).get().offset()).isEqualTo(2);
+      assertThat(producer.send(record("{ }")).get().offset()).isEqualTo(2);
     }
   }
 
@@ -87,7 +87,7 @@ class RefusedBatchTest {
     }
   }
 
-  /** Records with one value are equal, and must not be taken for repeats. */
+  /** Records with one value are equal. */
   private static ProducerRecord<String, String> record(String value) {
     return new ProducerRecord<>(TOPIC, 0, 1_000L, "key", value);
   }

@@ -102,6 +102,11 @@ public final class Replay implements CommittedRows {
     return ask(ref, bucket, search -> search.offsetAt(timeMs));
   }
 
+  @Override
+  public CompletableFuture<Long> recordedTime(TableRef ref, long timeMs) {
+    return ask(ref, 0, search -> completedFuture(search.recordedTime(timeMs)));
+  }
+
   private CompletableFuture<Long> ask(
       TableRef ref, int bucket, Function<Search, CompletableFuture<Long>> question) {
     return timelines

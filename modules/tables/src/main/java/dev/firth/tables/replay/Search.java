@@ -93,11 +93,21 @@ final class Search {
 
   /** The first row in a file that may have been named at or after a time. */
   CompletableFuture<Long> offsetAt(long timeMs) {
-    if (timeline.survivors(bucket) instanceof Survivors left
-        && timeMs <= timeline.erasureRoot().timeMs) {
+    if (survivorsAt(timeMs) instanceof Survivors left) {
       return completedFuture(Math.min(left.offsetAt(bucket, timeMs), timeline.flushedFrom(bucket)));
     }
     return firstRow(timeline.appends(bucket, 0).filter(append -> append.timeMs >= timeMs), timeMs);
+  }
+
+  long recordedTime(long timeMs) {
+    return survivorsAt(timeMs) instanceof Survivors left ? left.markedBefore(timeMs) : timeMs;
+  }
+
+  private @Nullable Survivors survivorsAt(long timeMs) {
+    return timeline.survivors(bucket) instanceof Survivors left
+            && timeMs <= timeline.erasureRoot().timeMs
+        ? left
+        : null;
   }
 
   /**

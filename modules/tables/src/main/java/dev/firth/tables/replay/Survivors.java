@@ -52,6 +52,11 @@ public record Survivors(List<Long> floors, List<Long> starts, List<Mark> marks) 
         .reduce(floor(bucket), Math::max);
   }
 
+  /** The time of the last mark before a time, or else that time itself. */
+  long markedBefore(long timeMs) {
+    return marks.stream().mapToLong(Mark::timeMs).filter(ms -> ms < timeMs).max().orElse(timeMs);
+  }
+
   /** No file of this version or an earlier one has a row of the bucket at or above the offset. */
   long sequenceBefore(int bucket, long offset) {
     return marks.stream()
