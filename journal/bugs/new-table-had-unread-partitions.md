@@ -12,5 +12,6 @@ The second test of the clients then showed Java's members waiting 275 s, where 0
 Java's leader assigns by the metadata that it has, so a member that fetches from the table is made leader.
 
 **Cost:** one read of each table's head every 10 s for each `classic` group. A group whose assignor leaves out the last partitions is rebalanced once by each coordinator.
+The first test's librdkafka members then missed no row, and Java's had theirs after 14 s. One member that never commits got 162 rows twice, as at any rebalance.
 
 **Test:** `ClassicProtocolTest.membersAreAskedOnceToAssignThePartitionsThatTheirLeaderHasMissed`.

@@ -32,6 +32,15 @@ This works because thinning never joins a version that takes rows away.
 | An erasure, while a delete file may have applied to it | Yes, as the copy also lacks the hidden rows |
 | A version whose counts do not add up, or whose files cannot be read | Up to that version's offsets. Damage must not hold an erasure up. No test covers this. |
 
+The floor also takes rows that the table still has. One deleted and one erased row cost a follower all 98 others, and that is **still open**. Four ways around it were weighed, and none was built.
+
+| Way | Why not |
+|---|---|
+| Pass over what engines removed, and read their rewritten files | A follower would miss deleted rows with no error, and get updated values under old offsets. |
+| Refuse only the ranges that are gone | A Kafka consumer with `auto.offset.reset=earliest` would read up to the first of them, and start again, for ever. |
+| Keep a copy of each removed file, without the matching rows | An `UPDATE` can make a row match. Its first form then does not, and would stay on the store and reach followers. A rewrite for a `DELETE` looks the same in the history, and an engine need not keep a row's offset. |
+| Keep such copies only of files that were dropped whole | That would be safe, and is the fix left to try. It does not help the case above. With one day's retention, each erasure would copy four days of rows. |
+
 A manifest's bounds would have saved opening the files. But they mix buckets, so dropping one old file of a busy bucket would take all of a quiet one's offsets.
 
 The root also keeps about 20 marks of times and offsets. They serve a start by time, rule out old files, and let the next erasure give up what is past the age limit. Without that, daily erasures would extend the log for ever.

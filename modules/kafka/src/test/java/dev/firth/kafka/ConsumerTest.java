@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -25,6 +27,7 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,22 @@ class ConsumerTest {
   @AfterAll
   static void stop() {
     cluster.close();
+  }
+
+  @Test
+  void aRecordsOwnFieldDoesNotPassForItsRescuedValue() throws Exception {
+    String topic = "test.lookalike";
+    String value = "{\"n\": 17, \"_bad_row\": \"eA==\"}";
+    try (KafkaCluster own = new KafkaCluster(1);
+        var producer =
+            new KafkaProducer<>(own.config(), new StringSerializer(), new StringSerializer())) {
+      own.createTable(
+          topic, "n int", Map.of("firth.bucketing", "producer", "firth.bad-rows", "rescue"));
+      producer.send(new ProducerRecord<>(topic, value)).get();
+      try (var consumer = Consumers.of(topic, own.config())) {
+        assertThat(Consumers.take(consumer, 1).getFirst().value()).isEqualTo(value);
+      }
+    }
   }
 
   @Test

@@ -178,6 +178,8 @@ public final class KafkaRows implements SentRow<RuntimeException> {
         part(KafkaColumns.TIMESTAMP, () -> record.timestampMs() >= 0, this::putTimestamp),
         part(KafkaColumns.HEADERS, () -> !record.headers().isEmpty(), this::putHeaders),
         part(KafkaColumns.TOMBSTONE, () -> record.value() == null, to -> to.putByte(1)),
+        // Consumers get this column in place of the value, so only a rescue may fill it.
+        part(WriteRules.BAD_ROW_COLUMN, () -> false, _ -> {}),
         new Part(bucketKey, () -> record.key() != null, this::putBucketKey));
   }
 
