@@ -51,7 +51,8 @@ def unless_stalled(call: Callable[[], Any]) -> Any:
             return call()
         except kafka.KafkaException as failure:
             name = failure.args[0].name()
-            assert name.startswith("_") or "COORDINATOR" in name or "TIMED_OUT" in name, failure
+            if not (name.startswith("_") or "COORDINATOR" in name or "TIMED_OUT" in name):
+                raise
 
     return eventually(attempt, "an answer about the group", 120)
 
