@@ -445,6 +445,28 @@ class Following:
 
 
 @dataclass(frozen=True)
+class Round:
+    """One life of a table that was doubled, lost a robot by an erasure, and was then dropped.
+
+    `robots` has each row's robot by its number. Numbers rise through all rounds.
+    """
+
+    robots: dict[int, int]
+    erased: int
+    expired: bool
+    """Whether the erasure had expired the earlier versions before the members read on."""
+    readers: list[str]
+
+
+@dataclass(frozen=True)
+class Consumed:
+    """The numbers of rows from the rounds, in the order in which a group's member got them."""
+
+    reader: str
+    numbers: list[int]
+
+
+@dataclass(frozen=True)
 class Page:
     """Rows of one bucket, as a follower or a group's member got them, when `start` was due next.
 
@@ -505,7 +527,7 @@ Event = (
     | Flood | FailedLoad | MetadataFile | Entry | EngineCommit | Passed | Cut
     | Lifetimes | DeleteFile | Lineage | Appended | Doubled
     | Left | Defined | Valued | Cell | Damage | Probe
-    | Produced | Reported | Following | Page | OffsetCommit | OffsetFetch
+    | Produced | Reported | Following | Page | OffsetCommit | OffsetFetch | Round | Consumed
 )  # fmt: skip
 E = TypeVar("E", bound=Event)
 _ADAPTERS: dict[str, TypeAdapter[Any]] = {k.__name__: TypeAdapter(k) for k in get_args(Event)}

@@ -28,6 +28,7 @@ from audit.clients.keeper import drop_and_keep_now_and_then
 from audit.clients.own_clients import LANGUAGES, OwnClient
 from audit.clients.reader import Reader
 from audit.clients.reshaper import Reshaper
+from audit.clients.rounds import Rounds
 from audit.clients.rows import Table
 from audit.cluster.target import Target
 from audit.record import Crash, Recorder, Run
@@ -162,6 +163,10 @@ def _feed_writers(context: Context) -> None:
     join([*threads, *map(context.spawn, work)])
 
 
+def _rounds(context: Context) -> None:
+    Rounds(context).run()
+
+
 def _followers(context: Context) -> None:
     tables, stop = _feed_tables(context.setup.namespace), threading.Event()
     work = [Follower(context, x, stop, lags).run for x in tables for lags in (False, True)]
@@ -253,7 +258,7 @@ def workload(target: Target, run: Run, record: Path) -> Iterator[Callable[[], No
     if run.only_feeds:
         groups, shelves, programs, doubled = [], [], 0, []
     feeds = _feed_tables(namespace) if run.feeds else []
-    groups += [_feed_writers] if feeds else []
+    groups += [_feed_writers, _rounds] if feeds else []
     shelves += [[table] for table in feeds]
     for shelf in shelves:
         for table in shelf:

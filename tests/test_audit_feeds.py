@@ -6,6 +6,7 @@ import pytest
 
 from audit.checks.verdict import judge
 from audit.record import (
+    Consumed,
     Created,
     Event,
     File,
@@ -16,6 +17,7 @@ from audit.record import (
     Produced,
     Record,
     Reported,
+    Round,
     Row,
     Run,
     Version,
@@ -41,11 +43,15 @@ FAULTLESS: dict[str, Event] = {
     "commit": OffsetCommit("t", "group", 0, 1, 4, 5),
     "fetch": FETCH,
     "resumed": RESUMED,
+    "round": Round({0: 7, 1: 8, 2: 7, 3: 9}, erased=9, expired=True, readers=["member"]),
+    "consumed": Consumed("member", [1, 0, 2, 0]),
 }
 STRAY = "a reader got a row that the table does not have at that offset"
 DISORDER = "a reader's offsets skip, repeat or go back"
 STALE = "a committed offset is lost or read stale"
 PLANTED: list[tuple[str, dict[str, Event]]] = [
+    ("a member missed rows as its table changed", {"consumed": Consumed("member", [1, 2])}),
+    ("a member got a key's rows out of order", {"consumed": Consumed("member", [2, 1, 0])}),
     ("a delivered record is lost", {"file": File("f", [A])}),
     ("a record is doubled", {"file": File("f", [A, B, A._replace(offset=2)])}),
     ("a record is altered", {"b": Produced("t", "b", "p", 21, 1.5)}),

@@ -17,6 +17,7 @@ from audit.checks.lineage import Lineages
 from audit.checks.reach import reached
 from audit.checks.reads import check_reads
 from audit.checks.retention import Retention
+from audit.checks.rounds import check_rounds, rounds_reached
 from audit.checks.streams import Streams
 from audit.record import Crash, Import, Record, Unreadable, Version
 
@@ -72,12 +73,12 @@ def judge(record: Record) -> Verdict:
     violations += check_catalog(facts, histories)
     violations += [*check_changes(facts), *check_drops(facts), *check_damage(facts)]
     feeds = Feeds(facts, histories)
-    violations += feeds.check()
+    violations += [*feeds.check(), *check_rounds(record)]
     invisible, waited = [each for table in tables for each in table.invisible()], waits(facts)
     counts = {} if facts.run.only_feeds else reached(facts, histories)
     return Verdict(
         violations,
-        counts | (feeds.reached() if facts.run.feeds else {}),
+        counts | (feeds.reached() | rounds_reached(record) if facts.run.feeds else {}),
         max([0, *(seconds for seconds, _ in invisible)]),
         max([0, *(seconds for seconds, _ in waited)]),
         len(record.all(Unreadable)),

@@ -34,8 +34,10 @@ _RETENTION = {"firth.retention.column": "ts", "firth.retention.ms": str(RETENTIO
 
 
 class Admin:
-    def __init__(self, context: Context, table: Table) -> None:
+    def __init__(self, context: Context, table: Table, judged: bool = True) -> None:
+        """Unless the table's versions are `judged`, its changes are not recorded."""
         self._context = context
+        self._record = context.recorder.add if judged else lambda _: None
         self._table = table
         self._namespace, self._name = table.name.split(".")
         self._path = f"namespaces/{self._namespace}/tables/{self._name}"
@@ -57,7 +59,7 @@ class Admin:
         created = Created(
             self._table.name, self.metadata()["table-uuid"], sent, reply.answered, counts
         )
-        self._context.recorder.add(created)
+        self._record(created)
 
     def _properties(self) -> dict[str, str]:
         properties = {"firth.buckets": str(self._table.buckets)} | BUSY_UPKEEP
@@ -79,7 +81,7 @@ class Admin:
             reply = self.change(commit)
         if reply.status != 200:
             raise ValueError(f"Doubling {self._table.name}: {reply}")
-        self._context.recorder.add(Doubled(self._table.name, count, sent, reply.answered))
+        self._record(Doubled(self._table.name, count, sent, reply.answered))
 
     def change(self, commit: dict[str, Any]) -> Reply:
         return self._call("POST", self._path, commit, (200, 409))
@@ -89,7 +91,7 @@ class Admin:
         metadata, sent = self.metadata(), time.monotonic()
         query = "?purgeRequested=true" if purge else ""
         reply = self._call("DELETE", self._path + query, None, (204, 404))
-        self._context.recorder.add(Dropped(metadata["table-uuid"], sent, reply.answered, purge))
+        self._record(Dropped(metadata["table-uuid"], sent, reply.answered, purge))
         return metadata
 
     def drop_and_create_now_and_then(self) -> None:
