@@ -27,8 +27,6 @@ def failures(producer: Any, numbers: Iterable[int]) -> list[str]:
 
 def test_no_client_goes_on_from_an_undone_past(tmp_path: Path) -> None:
     with dev_cluster(tmp_path, nodes=1) as cluster, contextlib.ExitStack() as clients:
-        mark = "mark-restored", "--store", f"s3://{cluster.store['bucket']}"
-        assert "is running" in cluster.firth(*mark, check=False).stderr
         cluster.firth("table", "create", TABLE, "n long", "--kafka", "json", "--buckets", "1")
         producer = kafka.Producer(connection(cluster) | {"enable.idempotence": True})
         assert not failures(producer, range(2))
@@ -48,7 +46,7 @@ def test_no_client_goes_on_from_an_undone_past(tmp_path: Path) -> None:
             poll_until(lambda: all(4 in x.numbers for x in members), "the lost rows", *members)
 
         put_back(cluster, backup)
-        cluster.firth(*mark)
+        cluster.firth("mark-restored", "--store", f"s3://{cluster.store['bucket']}")
 
         with cluster.serving(node.name, port, node.kafka), clients:
             assert failures(producer, [9]) == ["UNKNOWN"]

@@ -34,6 +34,8 @@ A Fetch names no group or member, so a consumer is known by its host and client 
 | Give a parent and its children one leader, so that one connection sees all | A table that grew from one bucket would pass through one node for good, and members would still differ. |
 | Wait without limit | A group that keeps its offsets elsewhere would never get the child. |
 
+Reading my first version showed two faults. It forgot a wait after 10 s, so a consumer that seldom fetches would never have got the child. And a member that lost the child for a moment passed for one in no group.
+
 **Cost:** at a child's first offset, a consumer in no group waits 1 s. A member waits for the next commit, or 30 s if none comes. Each waiting connection makes one call a second to each node.
 
 **Still open:** the two limits. A consumer that has paused the parent sends the same requests as one that will never read it.

@@ -167,7 +167,7 @@ final class Cursors {
     closed = true;
     all().forEach(Cursor::close);
     cursors.clear();
-    forgetUnusedTopics();
+    topics.values().forEach(topic -> topic.parents.close());
     if (poll != null) {
       poll.over().complete(null);
     }
@@ -248,13 +248,6 @@ final class Cursors {
     return cursors.values().stream().flatMap(ofTopic -> ofTopic.values().stream());
   }
 
-  private void forgetUnusedTopics() {
-    topics.values().stream()
-        .filter(topic -> !cursors.containsKey(topic))
-        .forEach(topic -> topic.parents.close());
-    topics.values().retainAll(cursors.keySet());
-  }
-
   private void sweepLater() {
     if (!sweepDue) {
       sweepDue = true;
@@ -272,7 +265,7 @@ final class Cursors {
         .values()
         .forEach(ofTopic -> ofTopic.values().removeIf(cursor -> !cursor.expireBefore(beforeMs)));
     cursors.values().removeIf(Map::isEmpty);
-    forgetUnusedTopics();
+    topics.values().removeIf(topic -> !cursors.containsKey(topic) && !topic.parents.hasWaited());
     if (!cursors.isEmpty()) {
       sweepLater();
       review();

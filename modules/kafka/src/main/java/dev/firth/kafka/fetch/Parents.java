@@ -3,6 +3,8 @@ package dev.firth.kafka.fetch;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.tables.StreamTable;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +33,7 @@ final class Parents {
     final CompletableFuture<Void> over = new CompletableFuture<>();
     final long beganMs;
     long movedMs;
+    boolean assigned;
     List<OptionalLong> seen = List.of();
 
     Wait(long nowMs) {
@@ -84,6 +87,11 @@ final class Parents {
     return waits.get(bucket) instanceof Wait wait && !wait.over.isDone();
   }
 
+  /** Such a one must be kept, or a consumer that seldom fetches would wait anew each time. */
+  boolean hasWaited() {
+    return !waits.isEmpty();
+  }
+
   /** Ends the waits, and forgets the table. */
   void close() {
     List<Wait> ended = List.copyOf(waits.values());
@@ -118,7 +126,12 @@ final class Parents {
     Map.copyOf(waits)
         .forEach(
             (bucket, wait) -> {
-              if ((known != null && arePassed(known, bucket, wait, askedMs))
+              if (known != null && wait.assigned && !known.isAssigned(bucket)) {
+                // The member may get the partition back, and must then wait again.
+                waits.remove(bucket);
+                wait.over.completeExceptionally(
+                    new FirthException(ErrorCode.UNAVAILABLE, "The partition has been reassigned"));
+              } else if ((known != null && arePassed(known, bucket, wait, askedMs))
                   || askedMs >= wait.movedMs + STILL_MS) {
                 wait.over.complete(null);
               }
@@ -127,6 +140,7 @@ final class Parents {
   }
 
   private boolean arePassed(Positions.Known known, int bucket, Wait wait, long askedMs) {
+    wait.assigned = known.isAssigned(bucket);
     List<OptionalLong> behind = new ArrayList<>();
     for (Parent parent : withRowsBefore(bucket)) {
       OptionalLong reached = known.before(bucket, parent.bucket());

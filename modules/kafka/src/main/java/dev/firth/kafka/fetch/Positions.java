@@ -61,6 +61,10 @@ public final class Positions {
       return inGroups.isPresent() ? inGroups : fetched;
     }
 
+    boolean isAssigned(int partition) {
+      return members.stream().anyMatch(member -> member.assigned().contains(partition));
+    }
+
     private OptionalLong fetched(int partition) {
       List<Fetched> own = fetches.stream().filter(each -> each.partition() == partition).toList();
       long newestMs = own.stream().mapToLong(Fetched::ageMs).min().orElse(0);

@@ -64,6 +64,17 @@ class ParentsTest {
   }
 
   @Test
+  void aMemberThatLosesAChildHasNotPassedItsParent() {
+    know(List.of(new InGroup(Set.of(1), Map.of())));
+    var child = parents.passed(1, 10);
+    assertWaits(child, 2 * Parents.LOOK_MS);
+    know(List.of());
+    assertEnds(child);
+    assertThat(child).isCompletedExceptionally();
+    assertThat(parents.passed(1, 10)).isNotDone();
+  }
+
+  @Test
   void aGroupThatNeverCommitsWaitsOnce() {
     know(List.of(new InGroup(Set.of(1), Map.of())));
     var child = parents.passed(1, 10);
