@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where a follower's rows come from, and what an owner may not tell it. */
 class FollowStoriesTest {
@@ -169,11 +168,7 @@ class FollowStoriesTest {
     story.end();
   }
 
-  /** Leaves one committed write in the first bucket. */
   @Test
-  @ExpectedToFail(
-      value = "A follower's calls to an owner do not go through the store, as writes do",
-      withExceptions = AssertionError.class)
   void aNodeThatIsCutFromTheOwnerTellsTheLatestOffset() {
     Stream stream = begin(1, 1);
     Host asked = other();
@@ -190,6 +185,36 @@ class FollowStoriesTest {
     assertThat(tries).anySatisfy(latest -> assertThat(latest).isCompletedWithValue(end()));
   }
 
+  @Stories
+  void itAlsoTellsThatABucketIsQuietAndGivesItsNextRows(long seed) {
+    Stream stream = begin(seed, 1);
+    Host asked = other();
+    Host owner = story.owner(0);
+    story.faults.cut(asked.name(), owner.name(), FOREVER);
+
+    CompletableFuture<BucketPage> quiet = read(asked, end(), 0);
+    story.until(quiet::isDone);
+    assertThat(quiet.resultNow().rows()).isEmpty();
+
+    CompletableFuture<BucketPage> beyond = read(asked, end() + 1, 0);
+    story.until(beyond::isDone);
+    assertThat(codeOf(beyond)).isEqualTo(ErrorCode.OFFSET_BEYOND_END);
+
+    long start = end();
+    story.write(stream.via(owner.name()));
+    readAll(asked, start);
+
+    story.faults.heal();
+    story.world.run(5_000);
+    story.faults.hold(request -> Step.of(request) == Step.DATA, 4_000);
+    start = end();
+    Write last = story.write(stream);
+    readAll(asked, start);
+    assertThat(last.visible()).as("rows come from the owner again").isFalse();
+    story.end();
+  }
+
+  /** Leaves one committed write in the first bucket. */
   private Stream begin(long seed, int buckets) {
     story = new Story(seed + Long.getLong("firth.sim.shift", 0), buckets, 4_000);
     table = story.table.ref();

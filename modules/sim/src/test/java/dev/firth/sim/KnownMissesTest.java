@@ -3,8 +3,6 @@ package dev.firth.sim;
 import static dev.firth.sim.Story.FOREVER;
 
 import dev.firth.cluster.membership.NodeRecord;
-import dev.firth.sim.load.Stream;
-import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
 import java.util.HashMap;
 import java.util.List;
@@ -46,32 +44,10 @@ final class KnownMissesTest {
 
   @Test
   @ExpectedToFail(
-      value = "A bundle's files count against the limit only a put after they are admitted",
-      withExceptions = KnownMiss.class)
-  void writesOfSeveralKeysAndManyPartitionsAreVisibleInTime() {
-    KnownMiss.assertNoneIn(10, KnownMissesTest::missesWithManyFiles);
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "Each busy table needs its own puts for every version",
       withExceptions = KnownMiss.class)
   void aLimitIsKeptThoughTheStoreAllowsTooFewPuts() {
     KnownMiss.assertNoneIn(10, KnownMissesTest::missesBothOnAThrottledStore);
-  }
-
-  /** Two nodes get a write of 6,000 partitions for each of 14 tables at once. */
-  private static boolean missesWithManyFiles(long seed) {
-    Story story = new Story(seed, 1, Story.DAY_MS);
-    story.rig.running().getLast().drain();
-    story.world.run(3_000);
-    story.rig.store().setLatency(180, 200);
-    List<List<Stream>> tables =
-        IntStream.range(0, 14).mapToObj(n -> story.another("t" + n, 16, "identity")).toList();
-    tables.forEach(streams -> story.until(WholeWrite.send(streams, "first").getFirst()::visible));
-    TimedWriters timer = new TimedWriters(story, List.of());
-    tables.forEach(streams -> timer.time(WholeWrite.send(streams, "large", 375).getFirst()));
-    return timer.stop().longestLagMs > VISIBLE_MS;
   }
 
   /** For 40 s, forty busy tables share 47 puts a second. */

@@ -121,6 +121,7 @@ final class MessageCodec {
   private static void putProposal(ByteBuf out, Proposal proposal) {
     out.writeLong(proposal.lastPart())
         .writeInt(proposal.buckets())
+        .writeBoolean(proposal.hasTurn())
         .writeLong(proposal.grantedCost())
         .writeLong(proposal.patienceMs())
         .writeLong(proposal.waitedMs())
@@ -132,6 +133,7 @@ final class MessageCodec {
     return new Proposal(
         in.getLong(),
         in.getInt(),
+        flag(in),
         in.getLong(),
         in.getLong(),
         in.getLong(),

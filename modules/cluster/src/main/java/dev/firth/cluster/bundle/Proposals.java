@@ -22,6 +22,7 @@ final class Proposals {
   static final class ToOwner {
     final Member owner;
     final List<Proposal.Write> writes = new ArrayList<>();
+    final List<PendingWrite> pending = new ArrayList<>();
     int pieces;
     long bytes;
 
@@ -30,8 +31,6 @@ final class Proposals {
 
     /** Whether the owner still had its buckets after its promise. Null until that is asked. */
     @Nullable CompletableFuture<Boolean> confirmed;
-
-    private @Nullable PendingWrite last;
 
     private ToOwner(Member owner) {
       this.owner = owner;
@@ -64,6 +63,10 @@ final class Proposals {
                       : Stream.empty());
     }
 
+    boolean metFullOwner() {
+      return places.stream().anyMatch(it -> it.side().promise instanceof Promise p && p.full());
+    }
+
     /** Whether every owner has had all that it needs to judge the write. */
     boolean isJudged() {
       return findings().filter(Promise.Finding::isJudged).count() == places.size();
@@ -87,8 +90,8 @@ final class Proposals {
       BucketRows piece = split.pieces().get(i);
       Member owner = write.owners.get(i);
       ToOwner side = sides.computeIfAbsent(owner, ToOwner::new);
-      if (side.last != write) {
-        side.last = write;
+      if (side.pending.isEmpty() || side.pending.getLast() != write) {
+        side.pending.add(write);
         places.add(new Place(side, side.writes.size()));
         int itsHome = owner.equals(home) ? split.home() : Proposal.HOME_ELSEWHERE;
         side.writes.add(

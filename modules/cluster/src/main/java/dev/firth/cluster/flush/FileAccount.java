@@ -79,7 +79,7 @@ public final class FileAccount {
 
   /**
    * Adds a share's partitions to the open flush, and returns their cost, or else {@link #NO_ROOM}.
-   * Follow it with {@link #logged}.
+   * Follow it with {@link #admit} or {@link #forgetPartitions}.
    */
   public long charge(StreamLayout current, Share share) {
     if (!current.schemas().containsKey(share.schemaId()) || current.spec().fields().isEmpty()) {
@@ -109,12 +109,25 @@ public final class FileAccount {
     return cost == 0 || node.hasRoomFor(cost);
   }
 
-  /** Notes the log segment that took a share of this cost. */
+  /**
+   * Owes the files of a share that is being logged. Follow it with {@link #logged} or {@link
+   * #refund}.
+   */
+  public void admit(long cost) {
+    owe(cost);
+  }
+
+  /** Notes the log segment of an admitted share, once it counts. */
   public void logged(long slot, long cost) {
     if (cost > 0) {
       logged.addLast(new Logged(slot, cost));
-      owe(cost);
     }
+  }
+
+  /** Writes off the files of an admitted share that will never count. */
+  public void refund(long cost) {
+    owe(-cost);
+    forgetPartitions();
   }
 
   /** Why the table's shares should wait for now, or null. */
@@ -136,8 +149,8 @@ public final class FileAccount {
     return new Debt();
   }
 
-  /** Later shares will go into new files. */
-  void flushWasCut() {
+  /** Has later shares charged afresh, after a cut or a charge that came to nothing. */
+  public void forgetPartitions() {
     open = open.isEmpty() ? open : new HashSet<>();
   }
 

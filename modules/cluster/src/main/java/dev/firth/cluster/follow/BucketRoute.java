@@ -58,7 +58,9 @@ final class BucketRoute {
   }
 
   Optional<String> remoteOwnerUrl() {
-    return owner instanceof RemoteOwner remote ? Optional.of(remote.url()) : Optional.empty();
+    return owner instanceof RemoteOwner remote
+        ? Optional.of(remote.member().url())
+        : Optional.empty();
   }
 
   /** The end that the owner last told of. */

@@ -3,12 +3,18 @@ package dev.firth.cluster.follow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.Member;
+import dev.firth.cluster.routing.Detours;
 import dev.firth.rows.LoggedRows;
 import dev.firth.rows.RowRuns;
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
 import dev.firth.runtime.Timing;
+import dev.firth.tables.Owners;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
 import dev.firth.wire.Timeouts;
 import java.nio.ByteBuffer;
@@ -17,9 +23,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
-/** Both ends of the calls to an owner on another node. */
-record RemoteOwner(Peers peers, String url) implements Owner {
+/**
+ * Both ends of the calls to an owner on another node. They go by letter while it is out of reach.
+ * Rows never do: they are in files about as soon, and a letter could outlast their erasure.
+ */
+record RemoteOwner(Peers peers, Owners owners, Detours detours, Member member) implements Owner {
   private static final String AWAIT = "follow.await";
   private static final String FETCH = "follow.fetch";
   private static final String LATEST = "follow.latest";
@@ -34,18 +44,19 @@ record RemoteOwner(Peers peers, String url) implements Owner {
 
   /** Answers other nodes, with the owner that the function gives for a bucket. */
   static void serve(
-      Context context, BiFunction<TableRef, Integer, CompletableFuture<Owner>> local) {
+      Context context,
+      Owners owners,
+      BiFunction<TableRef, Integer, CompletableFuture<Owner>> local) {
     for (String operation : List.of(AWAIT, FETCH, LATEST)) {
-      context
-          .peers()
-          .serve(
-              operation,
-              body -> {
-                Call call = Json.read(body, Call.class);
-                return local
-                    .apply(call.table, call.bucket)
-                    .thenCompose(owner -> answer(context.loop(), owner, operation, call));
-              });
+      Function<byte[], CompletableFuture<byte[]>> handler =
+          body -> {
+            Call call = Json.read(body, Call.class);
+            return local
+                .apply(call.table, call.bucket)
+                .thenCompose(owner -> answer(context.loop(), owner, operation, call));
+          };
+      context.peers().serve(operation, handler);
+      owners.serveLetters(operation, handler);
     }
   }
 
@@ -87,7 +98,24 @@ record RemoteOwner(Peers peers, String url) implements Owner {
   }
 
   private CompletableFuture<byte[]> call(String operation, Call call, long workMs) {
-    return peers.callForRows(url, operation, Json.write(call), workMs + Timing.CALL_MS);
+    if (!detours.outOfReach(member)) {
+      return peers
+          .callForRows(member.url(), operation, Json.write(call), workMs + Timing.CALL_MS)
+          .whenComplete(
+              (_, error) -> {
+                if (error != null
+                    && Futures.cause(error) instanceof FirthException e
+                    && e.code() == ErrorCode.UNAVAILABLE) {
+                  detours.failed(member);
+                }
+              });
+    }
+    // That keeps the probes going which tell when it is in reach again.
+    detours.failed(member);
+    return operation.equals(FETCH)
+        ? CompletableFuture.failedFuture(
+            new FirthException(ErrorCode.UNAVAILABLE, member.name() + " is out of reach"))
+        : owners.callByLetter(member.id(), operation, Json.write(call));
   }
 
   private static byte[] encode(List<LoggedRows> runs) {

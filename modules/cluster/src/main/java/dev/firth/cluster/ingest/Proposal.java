@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param lastPart the table's last bundle of which this owner was sent a part, or 0
  * @param buckets the N under which the writes were split
- * @param grantedCost the room that this owner has granted the coordinator, or 0
+ * @param hasTurn whether one of the writes has waited in this owner's line
+ * @param grantedCost the room that this owner still keeps for it, or 0
  * @param patienceMs within this time the rows follow, if they do
  * @param waitedMs see {@link Coordination#longestWaitMs}
  * @param thorough whether asking again is slow, so that owners wait for their lookups and make them
@@ -17,6 +18,7 @@ import java.util.List;
 public record Proposal(
     long lastPart,
     int buckets,
+    boolean hasTurn,
     long grantedCost,
     long patienceMs,
     long waitedMs,

@@ -37,7 +37,7 @@ final class ProposalReview {
 
   /** Reserves the part, with the IDs that are at home here, if any write may be logged. */
   Promise promise(LocalPart part) {
-    boolean full = !table.admission().admits(table, proposal.grantedCost());
+    boolean full = !table.admission().admits(table, proposal);
     List<Promise.Finding> findings = new ArrayList<>(proposal.writes().size());
     boolean reserved = false;
     for (Proposal.Write write : proposal.writes()) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.firth.cluster.Context;
 import dev.firth.runtime.Futures;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -12,14 +14,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Calls between nodes that cannot reach each other, carried in letters. A call whose handler fails
- * gets no answer, like one that is lost.
+ * Calls between nodes that cannot reach each other, carried in letters. As over a connection, a
+ * handler's refusal comes back as it was.
  */
 public final class LetterCalls {
   // These types of frame occur only in letters, and stay clear of the stream protocol's.
   private static final byte CALL = -1;
   private static final byte REPLY = -2;
 
+  private static final byte REFUSAL = -3;
   private static final int TYPE_AND_TAG_BYTES = 1 + Integer.BYTES;
 
   private final Context context;
@@ -48,7 +51,8 @@ public final class LetterCalls {
   }
 
   static boolean carries(ByteBuffer frame) {
-    return Frames.type(frame) == CALL || Frames.type(frame) == REPLY;
+    int type = Frames.type(frame);
+    return type == CALL || type == REPLY || type == REFUSAL;
   }
 
   void received(String from, ByteBuffer frame) {
@@ -57,18 +61,31 @@ public final class LetterCalls {
     byte[] operation = new byte[in.get()];
     byte[] body = new byte[in.get(operation).remaining()];
     in.get(body);
-    if (Frames.type(frame) == REPLY) {
-      if (unanswered.get(tag) instanceof CompletableFuture<byte[]> answer) {
+    String name = new String(operation, UTF_8);
+    if (Frames.type(frame) == CALL) {
+      handle(from, tag, name, body);
+    } else if (unanswered.get(tag) instanceof CompletableFuture<byte[]> answer) {
+      if (Frames.type(frame) == REPLY) {
         answer.complete(body);
+      } else {
+        answer.completeExceptionally(
+            new FirthException(ErrorCode.parse(name), new String(body, UTF_8)));
       }
-      return;
     }
-    var handler = handlers.get(new String(operation, UTF_8));
+  }
+
+  private void handle(String from, int tag, String operation, byte[] body) {
+    var handler = handlers.get(operation);
     if (handler != null) {
       Futures.on(
           Futures.done().thenCompose(_ -> handler.apply(body)),
           reply -> letterbox.send(from, frame(REPLY, tag, "", reply)),
-          _ -> {});
+          error -> {
+            if (error instanceof FirthException refusal) {
+              byte[] message = refusal.getMessage().getBytes(UTF_8);
+              letterbox.send(from, frame(REFUSAL, tag, refusal.code().text(), message));
+            }
+          });
     }
   }
 
