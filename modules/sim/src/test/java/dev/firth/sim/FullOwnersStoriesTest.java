@@ -51,7 +51,7 @@ final class FullOwnersStoriesTest {
     tables.forEach(streams -> story.until(WholeWrite.send(streams, "first").getFirst()::visible));
     TimedWriters timer = new TimedWriters(story, List.of());
     tables.forEach(streams -> timer.time(WholeWrite.send(streams, "large", 375).getFirst()));
-    return timer.stop().longestLagMs > VISIBLE_MS;
+    return timer.stop().longestLagMs > 10_000;
   }
 
   private static List<Stream> streams(Story story) {
