@@ -142,7 +142,17 @@ class DevCluster:
             "s3.endpoint": self.store["endpoint"],
             "s3.region": self.store["region"],
         }
-        return RestCatalog("firth", uri=f"{self.url}/iceberg", **keys, **properties)
+        catalog = RestCatalog("firth", uri=f"{self.url}/iceberg", **keys, **properties)
+
+        def resend(answer: Any, **options: Any) -> Any:
+            """A node that a busy machine has stalled asks for that, and PyIceberg does not."""
+            if not answer.ok and re.search("was held up.* Send it again", answer.text):
+                time.sleep(1)
+                return catalog._session.send(answer.request, **options)
+            return answer
+
+        catalog._session.hooks["response"].append(resend)
+        return catalog
 
     def polars(self, table: str, **options: Any) -> pl.LazyFrame:
         catalog = self.catalog()
