@@ -21,12 +21,20 @@ import dev.firth.wire.Share;
 import dev.firth.wire.Timeouts;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A table's definition changes while its owners are idle, paused, cut off or dying. */
 final class RevisionStoriesTest {
@@ -144,6 +152,40 @@ final class RevisionStoriesTest {
     }
     story.world.run(11_000);
     story.end();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An owner takes a share only under its very revision, which changes during each try",
+      withExceptions = AssertionFailedError.class)
+  void writesAreTakenInTimeAmidRenamesOfAnotherColumn() {
+    Story story = new Story(1, 16);
+    List<Stream> streams = IntStream.range(0, 16).mapToObj(story::stream).toList();
+    streams.forEach(story::write);
+    story.rig.store().setLatency(180, 200);
+    renameAnUnusedColumnFor(story, 3_000);
+
+    List<Write> writes = streams.stream().map(story::send).toList();
+    renameAnUnusedColumnFor(story, Timeouts.HANDOFF_MS);
+    long late = writes.stream().filter(write -> !write.acknowledged()).count();
+    story.until(() -> writes.stream().allMatch(Write::acknowledged));
+
+    assertThat(late).isEqualTo(0);
+  }
+
+  private static void renameAnUnusedColumnFor(Story story, long ms) {
+    for (long endMs = story.world.wallMs() + ms; story.world.wallMs() < endMs; ) {
+      List<NestedField> columns = new ArrayList<>(story.table.layout().schema().columns());
+      columns.add(NestedField.optional(100, "at" + story.world.wallMs(), Types.LongType.get()));
+      String rename =
+          """
+          {"requirements": [], "updates": [
+            {"action": "add-schema", "schema": %s},
+            {"action": "set-current-schema", "schema-id": -1}]}"""
+              .formatted(SchemaParser.toJson(new Schema(columns)));
+      story.rig.clients().api().catalog("POST", PATH, rename, _ -> {});
+      story.world.run(700);
+    }
   }
 
   /** A node that was paused with the request in hand asks for it again. Only one is paused. */
