@@ -49,4 +49,4 @@ So the limit of 15 s is still missed, and Java's figure may be luck. An owner wo
 
 **Cost:** a Java client that is not turned back learns of a change only from a write that does not fit, or within a minute. A node looks through an earlier revision's rows if a field has changed.
 
-**Tests:** `ChangedFieldsTest`, `ChangedTableTest.aWriteIsNotTurnedBackForChangesOfColumnsThatItLeavesOut`, `test_changes_in_a_row.py` with four kinds of change, and `test_python_retries.py`.
+**Tests:** `ChangedFieldsTest`, `ChangedTableTest.aWriteIsNotTurnedBackForChangesOfColumnsThatItLeavesOut`, `test_changes_in_a_row.py` with four kinds of change, and `test_python_retries.py`. `RevisionStoriesTest.writesAreTakenInTimeAmidRenamesOfAnotherColumn` shows the second cause without either client, and is expected to fail: 13 of its 16 writes waited over 15 s.
