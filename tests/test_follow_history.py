@@ -6,6 +6,7 @@ from typing import Any
 
 from dev_cluster import DevCluster, dev_cluster, eventually
 from follower import read_from_any
+from test_kafka_consumers import write as write_numbers
 
 TABLE = "fleet.trips"
 BUCKETS = 2
@@ -65,3 +66,15 @@ def test_rows_outlast_compaction_and_thinning(tmp_path: Path) -> None:
         for node in cluster.nodes:
             assert follow(cluster, node.http) == expected
         assert offsets(cluster, "2020-01-01T00:00:00Z") == [0] * BUCKETS
+
+
+def test_a_start_before_the_kept_rows_is_refused(cluster: DevCluster, table: str) -> None:
+    short = ["--set=history.expire.max-snapshot-age-ms=1", "--set=firth.recent-snapshots=2"]
+    cluster.firth("table", "create", table, "robot string, n long", "--key=robot", *short)
+
+    def refusal() -> Any:
+        write_numbers(cluster, table, range(1))
+        status, answer = cluster.request("GET", f"/api/tables/{table}/offsets?at=2020-01-01T00:00Z")
+        return None if status in (200, 429, 503) else answer
+
+    assert "offset_not_kept" in str(eventually(refusal, "old versions to expire", 120))

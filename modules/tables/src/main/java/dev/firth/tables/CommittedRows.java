@@ -41,7 +41,7 @@ public interface CommittedRows {
 
   /**
    * The time that {@link #offsetAt} goes by. It is earlier than the one given if an erasure has
-   * expired that one's versions.
+   * expired that one's versions, and later if rows since then may no longer be kept.
    */
-  CompletableFuture<Long> recordedTime(TableRef table, long timeMs);
+  CompletableFuture<Long> recordedTime(TableRef table, int bucket, long timeMs);
 }

@@ -64,6 +64,10 @@ final class Follower {
     return node.loop.await(replay.earliest(table, bucket));
   }
 
+  long recordedTime(int bucket, long timeMs) {
+    return node.loop.await(replay.recordedTime(table, bucket, timeMs));
+  }
+
   long offsetAt(int bucket, long timeMs) {
     return node.loop.await(replay.offsetAt(table, bucket, timeMs));
   }

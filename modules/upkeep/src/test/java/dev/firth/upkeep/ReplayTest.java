@@ -103,6 +103,7 @@ class ReplayTest {
           int start = log.lastIndexOf(null) + 1;
           assertThat(follower.earliest(bucket)).isEqualTo(start);
           assertThat(follower.offsetAt(bucket, 0)).isEqualTo(start);
+          assertThat(follower.recordedTime(bucket, 0)).isZero();
           assertThat(follower.offsetAt(bucket, node.loop.wallMs())).isEqualTo(log.size());
           for (int offset = start; offset <= log.size(); offset += 1 + random.nextInt(40)) {
             assertThat(follower.numbers(bucket, offset, 1 << random.nextInt(12)))
@@ -462,10 +463,12 @@ class ReplayTest {
       node.loop.advance(HOUR_MS);
     }
     assertThat(follower.earliest(0)).isBetween(10L, 50L);
+    assertThat(follower.recordedTime(0, 0)).isBetween(1L, node.loop.wallMs() - 2 * HOUR_MS);
 
     write(1, () -> 2, 0);
     node.loop.advance(7 * HOUR_MS);
     assertThat(follower.earliest(0)).isEqualTo(80);
+    assertThat(follower.recordedTime(0, 0)).isBetween(1L, node.loop.wallMs() - 7 * HOUR_MS);
   }
 
   @Test

@@ -56,7 +56,7 @@ public interface BucketReader {
   CompletableFuture<StreamTable> withStarts(StreamTable table);
 
   /** See {@link CommittedRows#recordedTime}. */
-  CompletableFuture<Long> recordedTime(TableRef table, long timeMs);
+  CompletableFuture<Long> recordedTime(TableRef table, int bucket, long timeMs);
 
   /** The lowest offset that can be read. */
   CompletableFuture<Long> earliest(TableRef table, int bucket);

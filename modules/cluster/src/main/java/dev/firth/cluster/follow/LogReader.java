@@ -134,8 +134,8 @@ public final class LogReader implements BucketReader {
   }
 
   @Override
-  public CompletableFuture<Long> recordedTime(TableRef table, long timeMs) {
-    return offset(table, 0, _ -> committed.recordedTime(table, timeMs));
+  public CompletableFuture<Long> recordedTime(TableRef table, int bucket, long timeMs) {
+    return offset(table, bucket, _ -> committed.recordedTime(table, bucket, timeMs));
   }
 
   @Override

@@ -66,7 +66,8 @@ final class TimeSearch {
 
   /** It reads no more after {@code untilMs}, and fails. */
   CompletableFuture<Position> find(StreamTable table, int bucket, long timeMs, long untilMs) {
-    CompletableFuture<Long> recorded = reader.recordedTime(table.ref(), timeMs);
+    CompletableFuture<Long> recorded =
+        reader.recordedTime(table.ref(), bucket, timeMs).thenApply(ms -> Math.min(ms, timeMs));
     return Futures.both(
         reader.offsetAt(table.ref(), bucket, timeMs),
         reader.latest(table.ref(), bucket),

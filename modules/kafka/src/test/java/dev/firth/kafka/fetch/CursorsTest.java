@@ -192,7 +192,7 @@ class CursorsTest {
 
   private final class Reader implements BucketReader {
     @Override
-    public CompletableFuture<Long> recordedTime(TableRef table, long timeMs) {
+    public CompletableFuture<Long> recordedTime(TableRef table, int bucket, long timeMs) {
       throw new UnsupportedOperationException();
     }
 

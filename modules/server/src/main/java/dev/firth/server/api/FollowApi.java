@@ -19,6 +19,7 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.UUID;
@@ -228,6 +229,26 @@ final class FollowApi {
     return (_, _) -> completedFuture(Long.parseLong(text));
   }
 
+  /** The check comes second, so that no expiry can fall between the two unnoticed. */
+  private CompletableFuture<Long> offsetAt(TableRef table, int bucket, long timeMs) {
+    return reader
+        .offsetAt(table, bucket, timeMs)
+        .thenCompose(
+            offset ->
+                reader
+                    .recordedTime(table, bucket, timeMs)
+                    .thenApply(
+                        fromMs -> {
+                          if (fromMs > timeMs) {
+                            throw new FirthException(
+                                ErrorCode.OFFSET_NOT_KEPT,
+                                "Bucket %d of %s keeps its rows only from %s. Start then or later, or at 'earliest'"
+                                    .formatted(bucket, table.name(), Instant.ofEpochMilli(fromMs)));
+                          }
+                          return offset;
+                        }));
+  }
+
   private Position timeIn(ApiRequest request) {
     String text = request.query().getOrDefault("at", "latest");
     if (named(text) instanceof Position named) {
@@ -235,7 +256,7 @@ final class FollowApi {
     }
     try {
       long timeMs = OffsetDateTime.parse(text).toInstant().toEpochMilli();
-      return (table, bucket) -> reader.offsetAt(table, bucket, timeMs);
+      return (table, bucket) -> offsetAt(table, bucket, timeMs);
     } catch (DateTimeException | ArithmeticException e) {
       throw new FirthException(
           ErrorCode.INVALID,

@@ -103,8 +103,8 @@ public final class Replay implements CommittedRows {
   }
 
   @Override
-  public CompletableFuture<Long> recordedTime(TableRef ref, long timeMs) {
-    return ask(ref, 0, search -> completedFuture(search.recordedTime(timeMs)));
+  public CompletableFuture<Long> recordedTime(TableRef ref, int bucket, long timeMs) {
+    return ask(ref, bucket, search -> completedFuture(search.recordedTime(timeMs)));
   }
 
   private CompletableFuture<Long> ask(

@@ -100,6 +100,10 @@ final class Search {
   }
 
   long recordedTime(long timeMs) {
+    long keptFromMs = timeline.keptFromMs(bucket);
+    if (timeMs < keptFromMs) {
+      return keptFromMs;
+    }
     return survivorsAt(timeMs) instanceof Survivors left ? left.markedBefore(timeMs) : timeMs;
   }
 

@@ -34,6 +34,9 @@ final class Timeline {
   /** The offsets before the first append. Rows below them are only in the root, and compacted. */
   private long[] base;
 
+  /** When the rows below {@link #base} had all been committed. */
+  private long baseMs = Long.MIN_VALUE;
+
   /** Both are null unless an erasure wrote the root. */
   private @Nullable Survivors survivors;
 
@@ -125,6 +128,7 @@ final class Timeline {
                 ? IntStream.range(0, table.firstBuckets()).mapToLong(table::start).toArray()
                 : summary.offsets;
         reached = base;
+        baseMs = snap.timestampMs();
         survivors = summary.survivors;
         erasureRoot = survivors == null ? null : new Append(snap, summary, base);
       }
@@ -156,6 +160,21 @@ final class Timeline {
     return survivors(bucket) instanceof Survivors left
         ? Math.min(left.floor(bucket), flushedFrom(bucket))
         : flushedFrom(bucket);
+  }
+
+  /** The earliest time since which all of a bucket's rows are known to be above its floor. */
+  long keptFromMs(int bucket) {
+    long floor = floor(bucket);
+    if (floor <= table.start(bucket) || bucket >= base.length) {
+      return Long.MIN_VALUE;
+    }
+    List<Survivors.Mark> marks = survivors == null ? List.of() : survivors.marks();
+    return 1
+        + marks.stream()
+            .filter(mark -> mark.offset(bucket) >= floor)
+            .mapToLong(Survivors.Mark::timeMs)
+            .min()
+            .orElse(baseMs);
   }
 
   /** Null unless the root is an erasure's, and has the bucket. */
