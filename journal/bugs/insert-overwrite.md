@@ -75,7 +75,7 @@ Neither a report nor a commit names its statement. We read Iceberg's `SparkWrite
 | A query, new rows, another query, and `TRUNCATE` | An empty overwrite scans, new rows, a query, and the overwrite commits |
 | `TRUNCATE` | An empty overwrite whose report is off or lost. A table with no version yet gets no report either. |
 
-To refuse the right column is to refuse the left, which is plain use. Two ways to get more evidence fail, by reasoning:
+`overwritePartitions()` marks its commit, so no `DELETE` vouches for that one. Otherwise, to refuse the right column is to refuse the left, which is plain use. Two ways to get more evidence fail, by reasoning:
 
 - A version in `write.data.path`, which the statement's files would echo. Spark takes it from a table object that its statements share and refresh, so the other statement moves it too. An empty result has no files.
 - A decoy file, which a filter removes and a list of names does not. The library skips files of no rows, so the decoy would need false counts.

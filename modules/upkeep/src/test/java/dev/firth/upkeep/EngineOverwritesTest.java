@@ -170,6 +170,18 @@ class EngineOverwritesTest {
   }
 
   @Test
+  void noStatementVouchesForADynamicOverwrite() throws IOException {
+    flush(10);
+    engine.reportQuery("job", 1);
+    flush(11);
+    plan("job");
+    var partitions =
+        bySpark(engine.table().newReplacePartitions()).addFile(engine.upload("day", 1));
+
+    assertThatThrownBy(partitions::commit).hasMessageContaining(UNSEEN);
+  }
+
+  @Test
   void rowsThatArrivedCountWhenAnotherEngineHasCopiedThem() throws IOException {
     var whole = overwriteAll();
     DataFile arrived = flush(11);

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 
 /**
  * Lets an engine remove streamed or imported rows only if they were in the version that its
@@ -125,14 +126,18 @@ final class UnseenRows {
 
   /** The latest version that is known to be no newer than the one that the statement read, or 0. */
   private long certainlySeen(Snapshot snapshot, Optional<Application> application) {
-    String stated =
-        requireNonNullElse(snapshot.summary(), Map.<String, String>of()).get(READ_SNAPSHOT);
+    Map<String, String> summary = requireNonNullElse(snapshot.summary(), Map.of());
+    String stated = summary.get(READ_SNAPSHOT);
     long old = VersionTimes.sequenceAt(metadata.snapshots(), statements.earliestStartMs());
     Stream<Snap> versions =
         metadata.snapshots().stream().filter(one -> Long.toString(one.id()).equals(stated));
+    boolean mayCopy =
+        snapshot.parentId() != null
+            && !summary.containsKey(SnapshotSummary.REPLACE_PARTITIONS_PROP);
     Stream<Long> scanned =
-        application.stream()
-            .flatMap(one -> Stream.concat(Stream.of(one.oldest()), one.copies().stream()));
+        Stream.concat(
+            application.stream().map(Application::oldest),
+            application.stream().filter(_ -> mayCopy).flatMap(one -> one.copies().stream()));
     return Stream.concat(versions.map(Snap::sequence), scanned).reduce(old, Math::max);
   }
 
