@@ -6,4 +6,6 @@
 
 **Fix.** 0.4.0 kept a count of rollbacks in both the mark and the record. If both are there and equal, the committer seals the erasure at the version that the record names. A rollback since the upgrade removes the mark's count, and a write that was published across that version breaks the seal as usual.
 
+**A mistake.** The first form passed its test, and hung on real processes: the committer had not read the history that the seal needs. In the test, an engine's recent loads had made it read that anyway.
+
 **Test:** `ErasureFaultsTest.oneThatAnEarlierReleaseLeftExpiringSparesLaterRowsUnlessItSawARollback`.

@@ -184,6 +184,8 @@ class ErasureFaultsTest {
     call(node, "PUT", "e", ROBOT_1);
     assertThat(obstacles()).contains("tag 'audit'");
     engine.table().newAppend().appendFile(engine.upload("later", 2)).commit();
+    // So that the committer no longer has the history at hand, as after a restart.
+    node.loop.advance(5 * GRACE_MS);
 
     edit(recordKey(), "/stage/clean", clean -> clean.put("rollbacks", 0));
     edit(
