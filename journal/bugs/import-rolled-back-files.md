@@ -16,4 +16,4 @@
 
 **Limits:** 0.4.0 noted no ranges, so what it rolled back stays remembered. A move forward into thinned history brings back all the versions that were thinned there, even one that an earlier rollback had undone.
 
-**Test:** `RollbacksTest` compares the record with a model, through seeded loads, replacements and moves in both directions. It does not cover thinned history or cherry-picks.
+**Test:** `RollbacksTest` compares the record with a model, through seeded loads, replacements and moves in both directions. `UndoneVersionsTest` covers cherry-picks and branches. No test covers thinned history.

@@ -30,7 +30,7 @@ final class LoadedInputs {
     List<InputFile> askedFor = new ArrayList<>();
     for (InputFile file : files) {
       for (InputFile path : file.paths().flatMap(LoadedInputs::spellings).toList()) {
-        asked.add(path);
+        asked.add(path.withAliases(path.aliases(), List.of()));
         askedFor.add(file);
       }
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a plan's inputs a page at a time, and notes where each part's value is. */
 final class InputScan {
-  /** A commit holds about 50 bytes for each, and as many for its sample. */
+  /** A commit holds about 50 bytes for each, and as many for each alias. */
   static final int MAX_FILES = 2_000_000;
 
   private static final int MAX_BYTES = 1 << 30;

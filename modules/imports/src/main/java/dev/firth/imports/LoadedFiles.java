@@ -195,7 +195,9 @@ final class LoadedFiles {
                     : withRecord(
                         head,
                         (from, stored, record) ->
-                            stored.collect(requireNonNull(from.loadedFiles()), record)));
+                            from.rolledBack()
+                                ? Futures.done()
+                                : stored.collect(requireNonNull(from.loadedFiles()), record)));
   }
 
   /** Something that is done with a table's record, as its head has it. */
