@@ -19,9 +19,13 @@ Trying the interleavings cannot settle the second either. Fifty rows in each of 
 
 The refusal said "Each write needs its own ID", and whoever followed that would double the rows. For self-grouped rows, the Java client now adds that a repeat must keep its ID (`theirRefusalSaysToKeepTheId`).
 
+The `float` has no right answer, whatever is stored. Let a table hold the `double` 0.1, and let the `float` nearest to 0.1 come under its ID. Its sender may have had 0.1, and be repeating. It may as well have had 0.1000000001, and be reusing the ID.
+The requests are the same bytes, and one must be acknowledged and the other refused. Refusing loses nothing: the answer is `conflict`, and says how to have the full digits compared.
+
 ## Columns
 
-Rows are logged in a schema, so their columns must be committed first. Whatever then refuses the write, such as a rate, a full owner or a crash, leaves the columns. Dropping them again could drop another writer's values.
-Only one atomic step over the table's head and a bucket's log would end this, and the store has none. `AddedColumnsTest` shows it with a rate.
+Rows are logged in a schema, so their columns must be committed first. Whatever then refuses the write, such as a full node or a crash, leaves the columns. Dropping them again could drop another writer's values.
+Only one atomic step over the table's head and a bucket's log would end this, and the store has none. `AddedColumnsTest` shows it with a full heap. The one cause that needed neither a fault nor an overload, a rate, [is fixed](limited-write-never-refused.md).
 
 For the same reason, a schema change whose owners are not all told within 15 s stands, and gets 500. To an Iceberg client that means "outcome unknown", which is true. Answering 200 would promise that no owner still takes the old schema.
+A refusal would be false, and the change cannot be taken back, as writes may have used it. Waiting longer only moves the same doubt to the client's own timeout. So 500 is the one true answer, and its message says that the table has been changed.

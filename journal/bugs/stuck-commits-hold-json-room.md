@@ -13,3 +13,6 @@ Giving the room back after the parse was rejected: the parsed request lives as l
 
 **Open.** A stuck call still holds its own room, so one of nearly the limit holds up other very large ones: `JsonRoomTest.aVeryLargeCallDoesNotWaitForAStuckOneOfNearlyTheLimit`.
 By the same cause, about eight stuck tables or imports, each with a full share, can fill the room for small calls.
+
+We looked at it again for 0.5.0, and built nothing. The memory is really in use, so admitting the second call would trade a wait for a crash. Refusing it would not let it through either, and an engine takes a refused commit for one whose outcome is unknown.
+A fix must let a commit drop its parsed form while it waits for the store, and parse it again for each try.

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test begins with no room. The log is held, so no share is acknowledged. */
 class AdmissionTest {
@@ -89,6 +90,23 @@ class AdmissionTest {
 
     assertThat(granted.keySet()).containsExactly("old", "middle", "young");
     assertThat(granted).containsEntry("old", 599_900L).containsEntry("young", 1_000_000L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A bucket serves its oldest writes first, and does not know whose they are",
+      withExceptions = AssertionError.class)
+  void oneSendersBacklogLeavesAnotherRoomInTime() {
+    setRoom(1);
+    for (long ms = 0;
+        ms < Timeouts.HANDOFF_MS && granted.getOrDefault("quiet", 0L) == 0;
+        ms += 100) {
+      ask(bucket, "flood", 60_000 + ms);
+      ask(bucket, "quiet", ms);
+      loop.advance(100);
+    }
+
+    assertThat(granted.get("quiet")).isPositive();
   }
 
   @Test

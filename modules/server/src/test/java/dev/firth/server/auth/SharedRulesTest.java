@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many nodes on one manual loop, with a store that takes 200 ms. */
 class SharedRulesTest {
@@ -143,6 +144,29 @@ class SharedRulesTest {
 
     assertThat(latest.revocations()).map(Revocation::name).contains("new-0");
     assertThat(inForce.values()).hasSize(3).containsOnly(latest);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A restore sets the record and its mark back together",
+      withExceptions = AssertionError.class)
+  void aRestoreUndoesNoLaterRevocation() {
+    add("stopped");
+    loop.await(revoke(0, "r1"));
+    Map<String, byte[]> backup = new HashMap<>();
+    store
+        .list("", "")
+        .join()
+        .forEach(
+            object ->
+                backup.put(object.key(), store.get(object.key()).join().orElseThrow().bytes()));
+    loop.await(revoke(0, "r2"));
+
+    store.delete(List.copyOf(backup.keySet())).join();
+    backup.forEach((key, bytes) -> store.put(key, Unpooled.wrappedBuffer(bytes)).join());
+    loop.await(add("restored").start());
+
+    assertThat(inForce.get("restored").revocations()).hasSize(2);
   }
 
   @Test

@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.wire.Timeouts;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectionsTest {
   private long nowMs;
@@ -46,6 +52,48 @@ class ConnectionsTest {
     assertThat(connections.fullness()).isEqualTo(0.25);
     link.giveUp();
     assertThat(connections.fullness()).isZero();
+  }
+
+  @Test
+  void aCrowdFromElsewhereLeavesANodeItsPlace() {
+    assertThat(nodeGetsInBesideACrowdFrom("192.0.2.2")).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Until a connection has spoken, only its address tells a node from a client",
+      withExceptions = AssertionError.class)
+  void soDoesOneFromTheNodesOwnAddress() {
+    assertThat(nodeGetsInBesideACrowdFrom("192.0.2.1")).isTrue();
+  }
+
+  private boolean nodeGetsInBesideACrowdFrom(String crowd) {
+    Connections connections = new Connections(new Connections.Limits(2, 2), () -> nowMs);
+    connections.expectNodesAt(Set.of(InetAddress.ofLiteral("192.0.2.1")));
+    EmbeddedChannel port = new EmbeddedChannel(connections.acceptor(1, true));
+    for (int i = 0; i < 1_000; i++) {
+      port.writeInbound(connectionFrom(crowd));
+    }
+    port.inboundMessages().clear();
+    return port.writeInbound(connectionFrom("192.0.2.1"));
+  }
+
+  private static EmbeddedChannel connectionFrom(String address) {
+    return new EmbeddedChannel() {
+      @Override
+      public SocketAddress remoteAddress() {
+        return new InetSocketAddress(InetAddress.ofLiteral(address), 1);
+      }
+    };
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "At most half of the files are kept back",
+      withExceptions = AssertionError.class)
+  void clientsLeaveThoseFilesUnderALowLimitToo() {
+    assertThat(4_096 - Connections.Limits.within(1, 4_096).files())
+        .isGreaterThanOrEqualTo(3L * dev.firth.store.http.Connections.shareOfEach(1));
   }
 
   @Test
