@@ -39,13 +39,13 @@ Python still starved, which we had not expected. A log of its answers showed tha
 
 Python took about 5 s for each try, as it paused, looked the table up and opened a new stream. It now sends such writes again on the same stream, in 1.3 s. That only buys more tries: one write was turned back 14 times in a row.
 
-| Longest wait, one run each | Python | Java |
+| Longest wait of each run | Python | Java |
 |---|---|---|
 | Before | 27 to 30 s, in the check's two runs | 31.2 s |
-| With `ChangedFields` | 31.2 s, and 29.9 s in a second | 8.5 s |
+| With `ChangedFields` | 31.2 s, and 29.9 s in a second run | 8.5 s, and 22.3 s on busy CPUs |
 | Also on the same stream | 18.5 s | |
 
-So the limit of 15 s is still missed, and Java's figure may be luck. An owner would have to take a share under the revision that was current when it arrived, and hold up the answer to the next change until then. That was not tried.
+So the limit of 15 s is still missed, and Java's 8.5 s was probably luck. An owner would have to take a share under the revision that was current when it arrived, and hold up the answer to the next change until then. That was not tried.
 
 **Cost:** a Java client that is not turned back learns of a change only from a write that does not fit, or within a minute. A node looks through an earlier revision's rows if a field has changed.
 
