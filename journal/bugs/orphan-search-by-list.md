@@ -25,6 +25,8 @@ These had the same fault, and now lie under `records/<uuid>/` too (`RecordFolder
 
 **Tests:** `ConsumersTest.leasesOutlastASearchForOrphansByAListOfFiles`, and two on records in the table's folder in `ErasureFaultsTest`.
 
+The operator's test of missing objects looked for these records under `tables/`, and would now lose nothing. A copy of it looks under `records/`.
+
 ## An open import's files stay exposed
 
 They become the table's data files, and engines, purges, erasures and users' policies on the store all expect those in its folder. To copy them there at the commit would double an import's writes, so we did not try it.

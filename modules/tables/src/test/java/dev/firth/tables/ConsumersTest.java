@@ -18,6 +18,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leases keep the versions at which consumers may resume. */
 class ConsumersTest extends HistoryFixture {
@@ -172,6 +173,21 @@ class ConsumersTest extends HistoryFixture {
     stream(30);
 
     assertThat(retained()).contains(old, place);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Nothing vouches for a lease", withExceptions = AssertionError.class)
+  void aLostLeaseIsNamed() {
+    table = cluster.create(1, FEW_RECENT);
+    stream(7);
+    poll("billing");
+
+    cluster.store.memory.delete(cluster.store.keys(Keys.records(table.ref().uuid()))).join();
+    stream(20);
+
+    assertThat(cluster.node(0).call("GET", CONSUMERS, "", READER).body())
+        .asString(UTF_8)
+        .contains("billing");
   }
 
   @Test

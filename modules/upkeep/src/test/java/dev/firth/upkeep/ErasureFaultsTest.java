@@ -25,6 +25,7 @@ import org.apache.iceberg.SnapshotRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An erasure meets engines' commits, a restore and a damaged record. */
 class ErasureFaultsTest {
@@ -71,8 +72,20 @@ class ErasureFaultsTest {
 
   @Test
   void anEngineThatCommitsDuringEveryPassWaitsForOne() throws IOException {
+    requireAnEndBesideABusyEngine(2_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An engine's commit waits only 8 s",
+      withExceptions = AssertionError.class)
+  void anEngineThatCommitsDuringEveryLongPassWaitsForOne() throws IOException {
+    requireAnEndBesideABusyEngine(10_000);
+  }
+
+  private void requireAnEndBesideABusyEngine(long readMs) throws IOException {
     appendWithoutBounds(engine.upload("first", 1));
-    node.dataReads = () -> node.loop.sleep(2_000);
+    node.dataReads = () -> node.loop.sleep(readMs);
     call(node, "PUT", "e", ROBOT_1);
 
     for (int i = 0; i < 20 && !state().equals("expiring"); i++) {
