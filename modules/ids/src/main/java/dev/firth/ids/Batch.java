@@ -84,6 +84,10 @@ final class Batch {
     return batches;
   }
 
+  long endOffset() {
+    return endOffset;
+  }
+
   int size() {
     return size;
   }

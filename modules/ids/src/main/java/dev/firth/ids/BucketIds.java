@@ -8,6 +8,9 @@ public interface BucketIds {
   /** See {@link IdSnapshot#homed}. */
   boolean homed();
 
+  /** A write that is no longer seen as {@link Sighting.Recent} lies below this offset. */
+  long forgottenBelow();
+
   Sighting find(String id);
 
   /**

@@ -153,7 +153,7 @@ final class Memory implements HeapBudget.Shrinkable {
 
   private void forget() {
     Remembered<Batch> oldest = recent.remove();
-    oldest.home().batches().remove(oldest.writes());
+    oldest.home().forget(oldest.writes());
     recentBytes -= oldest.writes().bytes();
   }
 

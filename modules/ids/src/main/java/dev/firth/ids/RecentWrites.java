@@ -5,9 +5,32 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link Memory} keeps of one bucket's latest stored writes. */
-record RecentWrites(List<Batch> batches, List<DigestTable> digestTables) {
-  RecentWrites() {
-    this(new ArrayList<>(), new ArrayList<>());
+final class RecentWrites {
+  private final List<Batch> batches = new ArrayList<>();
+  private final List<DigestTable> digestTables = new ArrayList<>();
+  private long forgottenBelow;
+
+  /** An earlier owner took the writes below this offset. */
+  RecentWrites(long firstOffset) {
+    forgottenBelow = firstOffset;
+  }
+
+  List<Batch> batches() {
+    return batches;
+  }
+
+  List<DigestTable> digestTables() {
+    return digestTables;
+  }
+
+  /** See {@link BucketIds#forgottenBelow}. */
+  long forgottenBelow() {
+    return forgottenBelow;
+  }
+
+  void forget(Batch batch) {
+    batches.remove(batch);
+    forgottenBelow = Math.max(forgottenBelow, batch.endOffset());
   }
 
   /** The digest of a write whose batch has been evicted, if that is still known. */

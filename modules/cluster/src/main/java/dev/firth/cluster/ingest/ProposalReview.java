@@ -122,6 +122,7 @@ final class ProposalReview {
       return false;
     } else if (!(sighting instanceof Sighting.Never)) {
       seen.add(bucket.describe(sighting));
+      return isOver(bucket.beforeAnswering(seen.getLast()));
     }
     return true;
   }

@@ -216,7 +216,8 @@ public final class Stream {
   }
 
   private Message messageOf(Write write) {
-    return all.stream()
+    return List.of(all, acknowledged).stream()
+        .flatMap(List::stream)
         .filter(each -> each.shares().contains(write))
         .findFirst()
         .orElseGet(() -> new Message(List.of(this), List.of(write), schema()));
