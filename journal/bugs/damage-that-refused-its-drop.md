@@ -10,6 +10,8 @@
 
 I first wanted the epoch from the record's mark. But a mark is raised only after an adoption, so a node could remember a higher one, and would name the record as damaged for ever.
 
+My first version replaced whatever a list showed. Seeds 9 and -30 then replaced a sound record, which the store had falsely called missing. The record is now read again after the list, and a missing one is only put if absent.
+
 **Cost.** Such a drop waits for every node, and not only for the table's owners.
 
 ## A gap in the log

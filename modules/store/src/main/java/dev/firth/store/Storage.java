@@ -297,18 +297,27 @@ public final class Storage {
     return swap(key, bytes, putIf(key, etag, Unpooled.wrappedBuffer(bytes)));
   }
 
-  /** Tries once to put a final record in the place of a damaged one that is being given up. */
-  public CompletableFuture<Void> replaceDamaged(String key, byte[] record) {
+  /** Tries once to put a final record in the place of one that {@code read} still finds damaged. */
+  public CompletableFuture<Void> replaceDamaged(
+      String key, Supplier<CompletableFuture<?>> read, byte[] record) {
     // Only a list gives the ETag of an object that fails its checksum.
     return list(key)
+        .thenApply(found -> found.stream().filter(it -> it.key().equals(key)).findAny())
         .thenCompose(
-            found -> {
-              damage.requireStoreSound();
-              Optional<Listed> old = found.stream().filter(it -> it.key().equals(key)).findAny();
-              ByteBuf body = Unpooled.wrappedBuffer(Checksums.add(record));
-              return putIf(key, old.map(Listed::etag).orElse(null), body).run();
-            })
-        .thenAccept(_ -> {});
+            listed ->
+                read.get()
+                    .thenAccept(_ -> {})
+                    .exceptionallyCompose(
+                        error -> {
+                          if (!(Futures.cause(error) instanceof DamagedException found)) {
+                            return CompletableFuture.failedFuture(error);
+                          }
+                          damage.requireStoreSound();
+                          String etag =
+                              found.isMissing() ? null : listed.map(Listed::etag).orElse(null);
+                          ByteBuf body = Unpooled.wrappedBuffer(Checksums.add(record));
+                          return putIf(key, etag, body).run().thenAccept(_ -> {});
+                        }));
   }
 
   /**

@@ -128,7 +128,9 @@ final class AbandonedLog {
             new Member(id, id, "", ""),
             NodeRecord.State.RETIRED,
             Progress.retired(seal));
-    return storage.replaceDamaged(key, Json.write(retired)).thenRun(this::logGivingUp);
+    return storage
+        .replaceDamaged(key, () -> NodeRecord.read(storage, id), Json.write(retired))
+        .thenRun(this::logGivingUp);
   }
 
   private void logGivingUp() {

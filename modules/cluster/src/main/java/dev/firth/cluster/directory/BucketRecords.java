@@ -181,16 +181,15 @@ public final class BucketRecords {
     return swap(from, null, true, IdSnapshot.EMPTY, 0, List.of());
   }
 
-  /** Closes a dropped table's bucket whose record cannot be read. */
-  public CompletableFuture<Void> closeDamaged(TableRef table, int bucket) {
+  /** As {@link #close}, for a record that cannot be read. */
+  public CompletableFuture<Read> closeDamaged(TableRef table, int bucket) {
     BucketRecord closed =
         new BucketRecord(
             Records.FORMAT, LAST_EPOCH, context.loop().nonce(), null, true, IdSnapshot.EMPTY, 0);
     return context
         .storage()
-        .replaceDamaged(key(table, bucket), Json.write(closed))
-        .thenCompose(_ -> read(table, bucket, LAST_EPOCH))
-        .thenAccept(_ -> {});
+        .replaceDamaged(key(table, bucket), () -> find(table, bucket), Json.write(closed))
+        .thenCompose(_ -> find(table, bucket));
   }
 
   /** Takes a bucket from a retired owner, which never wrote to it. */

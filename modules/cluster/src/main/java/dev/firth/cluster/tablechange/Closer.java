@@ -111,7 +111,8 @@ public final class Closer {
         .thenCompose(
             members ->
                 Futures.each(members, m -> stopped.computeIfAbsent(m, _ -> askToStop(m, table))))
-        .thenCompose(_ -> directory.records().closeDamaged(table, bucket));
+        .thenCompose(_ -> directory.records().closeDamaged(table, bucket))
+        .thenCompose(next -> close(next, stopped));
   }
 
   /** See {@link Owners#stoppedByDamage}. */
