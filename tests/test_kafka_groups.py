@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -237,3 +238,32 @@ def test_a_group_outlives_its_coordinators_without_a_rebalance(tmp_path: Path) -
             os.kill((killed := coordinator()).pid, signal.SIGKILL)
             carry_on_without(killed, 200)
             assert only.assignments == 1
+
+
+# Not strict, since any chance refresh of its metadata would free the member.
+@pytest.mark.xfail(
+    strict=False, raises=pytest.fail.Exception, reason="Only the hung node can answer its JoinGroup"
+)
+def test_a_member_that_joins_as_its_coordinator_hangs_goes_on(tmp_path: Path) -> None:
+    table = "test.events"
+    with dev_cluster(tmp_path, nodes=2) as cluster:
+        create(cluster, table, 2)
+        admin = AdminClient(connection(cluster))
+
+        def with_both() -> Any:
+            found = admin.describe_consumer_groups([table])[table].result()
+            return found if len(found.members) == 2 else None
+
+        with member(cluster, table, "eager") as first:
+            poll_until(lambda: first.assignments, "an assignment", first)
+            seldom = {"topic_metadata_refresh_interval_ms": 300_000}
+            with member(cluster, table, "eager", **seldom) as second:
+                # Its join stays unanswered for as long as the first member is not polled.
+                port = retried(with_both).coordinator.port
+                with next(x for x in cluster.nodes if x.kafka.endswith(f":{port}")).paused():
+                    deadline = time.monotonic() + 15
+                    poll_until(lambda: time.monotonic() > deadline, "15 s", first, second)
+                    went_on = second.assignments
+                poll_until(lambda: second.assignments, "the second member to join", first, second)
+    if not went_on:
+        pytest.fail("The member waited for as long as its coordinator hung")
