@@ -33,6 +33,8 @@ The check of clients' records renamed an unused column every 0.7 s for 30 s, on 
 
 `ChangedFields` replaces the rule for added columns. It names the fields of an earlier schema that were dropped or widened, or that share a name which has come or gone. A node takes Java's rows if they have no value in those, and Python's batch if it has no such column. Python leaves its empty columns out when it converts a write again.
 
+The test of this fix found a new bug in it. A Java record's `topSpeed` fills a column of that name, or else `top_speed`. When a new column took the other spelling, the value still went to the old one. Names that differ only by case or underscores now count as shared (`namesThatOneComponentOfARecordCouldFillCountAsOne`).
+
 ## A second cause (open)
 
 Python still starved, which we had not expected. A log of its answers showed that owners now turned the write back, and no longer the node that checked it. An owner takes a share only under its very revision, and first has it wait until all owners know that revision. By our reading, the next change comes during that wait.

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toSet;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -23,9 +24,14 @@ import org.apache.iceberg.types.Types.NestedField;
 public final class ChangedFields {
   private static final int ROW = -1;
 
-  private record Name(int parentId, String text) {}
+  /** A Java record's {@code topSpeed} fills that or {@code top_speed}, so the two are one name. */
+  private record Name(int parentId, String folded) {}
 
-  private record Bearer(Name name, int fieldId) {}
+  private record Bearer(int parentId, String text, int fieldId) {
+    Name name() {
+      return new Name(parentId, text.replace("_", "").toLowerCase(Locale.ROOT));
+    }
+  }
 
   private final Set<Integer> changed = new HashSet<>();
   private final Set<String> unchangedColumns;
@@ -82,7 +88,7 @@ public final class ChangedFields {
     List<NestedField> members =
         field.type().isNestedType() ? field.type().asNestedType().fields() : List.of();
     return Stream.concat(
-        Stream.of(new Bearer(new Name(parentId, field.name()), field.fieldId())),
+        Stream.of(new Bearer(parentId, field.name(), field.fieldId())),
         members.stream().flatMap(member -> within(field.fieldId(), member)));
   }
 }

@@ -53,6 +53,19 @@ class ChangedFieldsTest {
   }
 
   @Test
+  void namesThatOneComponentOfARecordCouldFillCountAsOne() {
+    NestedField snake = column(1, "top_speed");
+    var history =
+        List.of(
+            List.of(snake),
+            List.of(snake, column(2, "topSpeed")),
+            List.of(column(1, "topSpeed"), column(2, "top_speed")));
+    assertThat(new ChangedFields(layout(history.subList(0, 2), 1), 0).areOutside("top_speed"))
+        .isFalse();
+    assertThat(new ChangedFields(layout(history, 2), 1).areOutside("top_speed")).isFalse();
+  }
+
+  @Test
   void aChangedMemberIsInItsColumnAndNamesCountOnlyAmongSiblings() {
     NestedField other = optional(4, "other", Types.StructType.of(column(5, "a")));
     var history =
