@@ -71,7 +71,7 @@ Neither a report nor a commit names its statement. We read Iceberg's `SparkWrite
 | Right | Loses rows |
 |---|---|
 | A query, new rows, and a `DELETE` that touches every file commits | An overwrite scans, new rows, a `DELETE` scans, and the overwrite commits first |
-| The same | A frame is read and cached, new rows, a `DELETE` is explained or fails, and the frame overwrites the table |
+| The same | A frame is read and cached, new rows, a `DELETE` is explained or fails or `SELECT *, _file` runs, and the frame overwrites the table |
 | A query, new rows, another query, and `TRUNCATE` | An empty overwrite scans, new rows, a query, and the overwrite commits |
 | `TRUNCATE` | An empty overwrite whose report is off or lost. A table with no version yet gets no report either. |
 
