@@ -30,7 +30,8 @@ CPU seconds of `firth import`, with the JVM's start, on four cores of a shared m
 | One INT96 column, 1,027 MiB | 16.5 (15.9 to 17.3) | 20.6 (18.5 to 21.3) |
 | Three DELTA columns, 814 MiB | 12.7 (12.7 to 13.2) | 27.6 (26.5 to 28.5) |
 
-The slowest is 29 MiB for each CPU second. 25 TB in eight hours asks 4.3 MB/s of each of 200 workers. That is arithmetic: no import of 200 workers was run for this change.
+The slowest is 29 MiB for each CPU second. 25 TB in eight hours asks 4.3 MB/s of each of 200 workers. That is arithmetic.
+On the nodes' side, `python -m measure.hollow_import DIR PORT 200 50 134 60` took 1.34 TB from 200 workers in 79 s, in one run on three cores. That is 17 GB/s, where 0.87 are needed. Its files were hollow, so it says nothing of the workers or the network.
 
 An erasure now reads the condition's columns in every imported file, where bounds could rule most of them out. That was not measured on a large table.
 
