@@ -22,7 +22,7 @@ The rows were still swallowed if a short line lay among them, or if the second t
 **Fix.** A cell that ends with a delimiter or a line end also stops the import if one of its lines fits the table: it has exactly a row's cells, with numbers and times where the columns have them.
 Dropping the condition on short lines was rejected, since any letter that ends in "Thanks," would stop a file of two columns.
 
-**Cost:** a sound file whose last cell holds CSV of its own shape needs `--quoting csv`. One test of splitting had such a file.
+**Cost:** a sound file whose last cell holds CSV of its own shape needs `--quoting csv`. One test of splitting had such a file. At first the rule also stopped at cells before the last, which the test of this fix found. `aCellThatOthersFollowEndsAtNoTear` guards that.
 
 **Tests:** `noTwoTearsSwallowARowThatFitsItsColumns`, and `proseThatEndsLikeATearIsOneCell` for the other side.
 

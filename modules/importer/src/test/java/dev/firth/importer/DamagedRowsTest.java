@@ -116,6 +116,12 @@ class DamagedRowsTest {
   }
 
   @Test
+  void aCellThatOthersFollowEndsAtNoTear() throws IOException {
+    Sample letter = sample("note,id\n\"Dear all\nMarch 3, 2024\nbye\n\",1\nx,0\n");
+    assertThat(letter.sorted("note string, id long", Long.MAX_VALUE, 1).bad()).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "The same bytes are one cell that ends with a line end, which is common",
       withExceptions = AssertionError.class)

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.iceberg.Transaction;
 import org.junit.jupiter.api.Test;
 
 /** Which versions count as rolled back, after what Iceberg's own library commits. */
@@ -36,6 +37,32 @@ final class UndoneVersionsTest extends HistoryFixture {
 
     engine().manageSnapshots().replaceBranch("main", "side").commit();
     assertThat(undone()).containsExactly(new Undone(3, 3));
+  }
+
+  @Test
+  void aCommitOnTopOfASyntheticRootBringsNothingBack() {
+    threeVersions();
+    engine().updateProperties().set("history.expire.max-snapshot-age-ms", "30000").commit();
+    collect();
+    engine().updateProperties().remove("history.expire.max-snapshot-age-ms").commit();
+    long root = engine().currentSnapshot().parentId();
+    assertThat(engine().snapshot(root).summary()).containsEntry("firth.synthetic", "root");
+    engine().manageSnapshots().rollbackTo(root).commit();
+
+    engine().newAppend().appendFile(newFile()).commit();
+
+    assertThat(undone()).containsExactly(new Undone(3, 3));
+  }
+
+  @Test
+  void aCommitThatAlsoExpiresVersionsUndoesNone() {
+    long first = threeVersions().getFirst();
+    Transaction both = engine().newTransaction();
+    both.newAppend().appendFile(newFile()).commit();
+    both.expireSnapshots().expireOlderThan(0).expireSnapshotId(first).commit();
+    both.commitTransaction();
+
+    assertThat(undone()).isEmpty();
   }
 
   private List<Long> threeVersions() {

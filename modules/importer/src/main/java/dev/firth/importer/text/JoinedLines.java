@@ -35,7 +35,10 @@ final class JoinedLines {
   private final int[] typed;
 
   private boolean joined;
-  private boolean enclosesRow;
+
+  /** The last cell that may end at a tear and has a line that fits the columns, or -1. */
+  private int enclosingCell;
+
   private boolean shortLine;
 
   /** Whether a line after the first has a row's cells. */
@@ -74,7 +77,7 @@ final class JoinedLines {
 
   void beginRecord() {
     joined = false;
-    enclosesRow = false;
+    enclosingCell = -1;
     shortLine = false;
     laterRow = false;
     closingQuoteCouldOpen = false;
@@ -98,10 +101,11 @@ final class JoinedLines {
       }
     }
     closingQuoteCouldOpen |= manyLines && endsWithDelimiter(i -> text[i], from, to);
-    enclosesRow |=
-        manyLines
-            && mayEndAtTear(i -> text[i], from, to)
-            && new String(text, from, to - from).lines().skip(1).anyMatch(this::fitsColumns);
+    if (manyLines
+        && mayEndAtTear(i -> text[i], from, to)
+        && new String(text, from, to - from).lines().skip(1).anyMatch(this::fitsColumns)) {
+      enclosingCell = cell;
+    }
   }
 
   /** Whether the quote after this text could be one that opened a cell of a torn line. */
@@ -138,7 +142,7 @@ final class JoinedLines {
 
   /** For a record that has ended: whether it could be two torn lines and the rows between them. */
   boolean couldBeTornTwice(int cells) {
-    return enclosesRow
+    return enclosingCell == cells - 1
         || (closingQuoteCouldOpen && !shortLine && (laterRow || cellsThrough(cells - 1) >= width));
   }
 

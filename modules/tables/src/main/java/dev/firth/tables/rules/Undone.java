@@ -38,11 +38,16 @@ public record Undone(long first, long last) {
     Ancestry now = new Ancestry(after);
     Set<Long> wasOnMain = old.withAncestors(List.of(from.id()));
     Set<Long> isOnMain = now.withAncestors(List.of(to.id()));
-    List<Snap> arrived = only(isOnMain, wasOnMain, now);
-    Snap fork =
-        arrived.isEmpty()
-            ? to
-            : Optional.ofNullable(now.get(arrived.getFirst().parent())).orElse(arrived.getFirst());
+    List<Snap> main = only(isOnMain, Set.of(), now);
+    Optional<Snap> common =
+        main.reversed().stream().filter(snap -> wasOnMain.contains(snap.id())).findFirst();
+    Snap fork = common.orElse(main.getFirst());
+    // A root that this commit's expiry has made changes no rows.
+    List<Snap> arrived =
+        main.stream()
+            .skip(common.map(main::indexOf).orElse(-1) + 1L)
+            .filter(snap -> !snap.synthetic() || old.get(snap.id()) != null)
+            .toList();
 
     List<Undone> ranges = plus(earlier, fork.sequence() + 1, from.sequence());
     for (Snap left : only(wasOnMain, isOnMain, old)) {
@@ -62,7 +67,7 @@ public record Undone(long first, long last) {
   /** A snapshot also brings the versions before it that have been thinned out or have expired. */
   private static long firstVersionIn(Snap snap, Ancestry ancestry, List<Undone> ranges) {
     if (ancestry.get(snap.parent()) instanceof Snap parent) {
-      return snap.synthetic() || parent.synthetic() ? parent.sequence() + 1 : snap.sequence();
+      return snap.synthetic() ? parent.sequence() + 1 : snap.sequence();
     }
     return ranges.stream()
         .filter(range -> range.contains(snap.sequence()))
