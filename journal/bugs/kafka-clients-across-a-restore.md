@@ -21,6 +21,9 @@ The epoch counts seconds. A plain count would repeat if one backup were restored
 | Detect a restore by the objects' times | A snapshot of disks keeps them. |
 | Let a producer go on across the gap | It would never learn that acknowledged records are gone. |
 
+The third test of the clients restored Monday's backup and then Tuesday's, and consumers skipped 10 of 20 rows. I had taken every earlier epoch for one of the backup's own past. A position from an epoch that the backup never had now goes back to the earliest row.
+It also showed librdkafka's producer sending to partitions that a restore had removed, still after 400 s. Those records fail with a timeout. That is open, with no fix tried and no test.
+
 **Cost:** the step can be forgotten, and then only followers' stamps are checked. It waits 5.5 s if the backup is of a running cluster, to see that no node runs now. Consumers make one more request when they start and when a leader changes, which is answered from memory.
 The ends are those of the heads, so after a snapshot of a running cluster a consumer gets its last two seconds of rows again.
 

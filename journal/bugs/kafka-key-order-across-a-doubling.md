@@ -26,7 +26,7 @@ No node can put those records in order for readers. When a record reaches the ch
 **Fix:** a read at a child's first offset waits. Its node asks all nodes once a second how far the consumer has come: what its connections last fetched, and what its groups have committed.
 A parent that the consumer reads itself counts as far as it was fetched. Another member's counts as far as it was committed, since a client fetches long before its program handles the rows.
 
-A Fetch names no group or member, so a consumer is known by its host and client ID. At first this file said that a Fetch names no client either, and gave up. Taking two consumers for one makes one of them wait.
+A Fetch names no group or member, so a consumer is known by its host and client ID. At first this file said that a Fetch names no client either, and gave up.
 
 | Option, not built | Why not |
 |---|---|
@@ -36,7 +36,12 @@ A Fetch names no group or member, so a consumer is known by its host and client 
 
 Reading my first version showed two faults. It forgot a wait after 10 s, so a consumer that seldom fetches would never have got the child. And a member that lost the child for a moment passed for one in no group.
 
-**Cost:** at a child's first offset, a consumer in no group waits 1 s. A member waits for the next commit, or 30 s if none comes. Each waiting connection makes one call a second to each node.
+The third test of the clients found two more:
+
+- A member that worked 22 s between polls never got a grandchild. Each expiry of its cursor changed its position, and any change counted as progress. Now only a new highest offset does.
+- Beside a twin with the same host and client ID that had caught up, 3,800 of 30,600 rows came late. I had thought that a twin could only cause a wait, but its offset ended the wait before the consumer's own first Fetch. Now no wait ends in its first second, and the lowest of all connections' offsets counts.
+
+**Cost:** at a child's first offset, every consumer waits 1 s, and up to 13 s if the parent's leader has just changed. A member waits for the next commit, or 30 s if none comes. Each waiting connection makes one call a second to each node.
 
 **Still open:** the two limits. A consumer that has paused the parent sends the same requests as one that will never read it.
 

@@ -14,6 +14,7 @@ import dev.firth.store.Storage;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +73,20 @@ class StampsTest {
 
     assertThatThrownBy(() -> loop.await(marked)).hasMessageContaining("is running");
     assertThat(loop.await(Restores.load(storage)).epoch()).isZero();
+  }
+
+  @Test
+  void nothingHoldsOfAnEpochThatTheBackupHasNeverHeardOf() {
+    UUID table = new UUID(1, 1);
+    var restore =
+        Map.of(
+            "format", 1, "epoch", 9, "running", List.of(), "offsets", Map.of(table, List.of(25)));
+    loop.await(storage.put("restores/9", Json.write(restore)));
+    Restores restores = loop.await(Restores.load(storage));
+
+    assertThat(List.of(0, 5, 9))
+        .map(epoch -> restores.endOf(epoch, table, 0, 3))
+        .containsExactly(25L, 3L, Long.MAX_VALUE);
   }
 
   private CompletableFuture<Void> markRestored() {

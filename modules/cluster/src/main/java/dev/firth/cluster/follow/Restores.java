@@ -89,9 +89,15 @@ public final class Restores {
    * The offset below which a bucket has the rows that it had in an epoch. For the current epoch,
    * that is the highest number.
    *
-   * @param start the bucket's first offset
+   * @param start the answer if none of the bucket's rows is known to be from that epoch
    */
   public long endOf(int epoch, UUID table, int bucket, long start) {
+    if (epoch > 0
+        && epoch < epoch()
+        && all.stream().noneMatch(restore -> restore.epoch() == epoch)) {
+      // It began with the restore of some other backup, which may have had none of these rows.
+      return start;
+    }
     return all.stream()
         .filter(restore -> restore.epoch() > epoch)
         .map(restore -> restore.offsets().getOrDefault(table, List.of()))

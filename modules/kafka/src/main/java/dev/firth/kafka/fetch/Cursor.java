@@ -78,7 +78,7 @@ final class Cursor {
   }
 
   Positions.Fetched fetched() {
-    return new Positions.Fetched(bucket, askedOffset, loop.nowMs() - askedMs);
+    return new Positions.Fetched(bucket, askedOffset);
   }
 
   /** When it last got a page. */

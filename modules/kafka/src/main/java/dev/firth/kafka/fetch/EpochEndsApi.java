@@ -14,7 +14,7 @@ import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
@@ -65,32 +65,32 @@ public final class EpochEndsApi {
       OffsetForLeaderTopic topic, Caller caller) {
     boolean current =
         topic.partitions().stream().allMatch(asked -> asked.leaderEpoch() >= restores.epoch());
-    CompletableFuture<ToLongFunction<OffsetForLeaderPartition>> ends =
+    CompletableFuture<Function<OffsetForLeaderPartition, CompletableFuture<Long>>> ends =
         current
-            ? completedFuture(_ -> Long.MAX_VALUE)
+            ? completedFuture(_ -> completedFuture(Long.MAX_VALUE))
             : ListOffsetsApi.lookUp(node, topic.topic(), caller)
                 .thenApply(table -> asked -> endOf(table, asked));
-    var inTime = Futures.within(loop, ListOffsetsApi.ANSWER_MS, "Finding a table", ends);
     return Futures.map(
             topic.partitions(),
             asked -> {
               var answer = new EpochEndOffset().setPartition(asked.partition());
-              return inTime
-                  .thenApply(
-                      end ->
-                          answer
-                              .setEndOffset(end.applyAsLong(asked))
-                              .setLeaderEpoch(asked.leaderEpoch()))
+              return Futures.within(
+                      loop,
+                      ListOffsetsApi.ANSWER_MS,
+                      "Finding an offset",
+                      ends.thenCompose(end -> end.apply(asked)))
+                  .thenApply(end -> answer.setEndOffset(end).setLeaderEpoch(asked.leaderEpoch()))
                   .exceptionally(error -> answer.setErrorCode(ReadErrors.of(error).code()));
             })
         .thenApply(new OffsetForLeaderTopicResult().setTopic(topic.topic())::setPartitions);
   }
 
-  private long endOf(StreamTable table, OffsetForLeaderPartition asked) {
+  private CompletableFuture<Long> endOf(StreamTable table, OffsetForLeaderPartition asked) {
     int bucket = asked.partition();
     if (bucket < 0 || bucket >= table.layout().buckets()) {
       throw new FirthException(ErrorCode.NOT_FOUND, table.ref() + " has no bucket " + bucket);
     }
-    return restores.endOf(asked.leaderEpoch(), table.ref().uuid(), bucket, table.start(bucket));
+    long end = restores.endOf(asked.leaderEpoch(), table.ref().uuid(), bucket, -1);
+    return end < 0 ? node.reader().earliest(table.ref(), bucket) : completedFuture(end);
   }
 }

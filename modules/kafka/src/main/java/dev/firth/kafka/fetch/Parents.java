@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,7 @@ final class Parents {
   /** How long parents that stand still are waited for. A group need not commit at all. */
   static final long STILL_MS = 30_000;
 
-  /** The time between looks, which a consumer in no group also has to begin reading a parent. */
+  /** The time between looks, which a consumer also has to begin reading a parent. */
   static final long LOOK_MS = 1_000;
 
   /** A bucket whose rows below {@code end} come first. */
@@ -34,7 +33,9 @@ final class Parents {
     final long beganMs;
     long movedMs;
     boolean assigned;
-    List<OptionalLong> seen = List.of();
+
+    /** By parent. A position falls back to the committed one whenever its cursor expires. */
+    final Map<Integer, Long> highest = new HashMap<>();
 
     Wait(long nowMs) {
       beganMs = nowMs;
@@ -141,19 +142,17 @@ final class Parents {
 
   private boolean arePassed(Positions.Known known, int bucket, Wait wait, long askedMs) {
     wait.assigned = known.isAssigned(bucket);
-    List<OptionalLong> behind = new ArrayList<>();
+    boolean passed = askedMs >= wait.beganMs + LOOK_MS;
     for (Parent parent : withRowsBefore(bucket)) {
-      OptionalLong reached = known.before(bucket, parent.bucket());
-      if (reached.isPresent()
-          ? reached.getAsLong() < parent.end()
-          : askedMs < wait.beganMs + LOOK_MS) {
-        behind.add(reached);
+      long reached = known.before(bucket, parent.bucket()).orElse(parent.end());
+      if (reached < parent.end()) {
+        passed = false;
+        if (reached > wait.highest.getOrDefault(parent.bucket(), -1L)) {
+          wait.highest.put(parent.bucket(), reached);
+          wait.movedMs = askedMs;
+        }
       }
     }
-    if (!behind.equals(wait.seen)) {
-      wait.seen = behind;
-      wait.movedMs = askedMs;
-    }
-    return behind.isEmpty();
+    return passed;
   }
 }

@@ -22,9 +22,6 @@ import java.util.function.Function;
 public final class Positions {
   private static final String OPERATION = "kafka-positions";
 
-  /** A partition that is fetched so much later on another connection has moved there. */
-  private static final long MOVED_MS = 2_000;
-
   /** A consumer of a table. */
   public record Reader(String host, String clientId, String table) {
     public boolean is(String otherHost, String otherClientId) {
@@ -36,7 +33,7 @@ public final class Positions {
   public record InGroup(Set<Integer> assigned, Map<Integer, Long> committed) {}
 
   /** The offset that a connection last asked for. It has received all rows below that. */
-  record Fetched(int partition, long offset, long ageMs) {}
+  record Fetched(int partition, long offset) {}
 
   /** What some nodes know of a reader. */
   record Known(List<Fetched> fetches, List<InGroup> members) {
@@ -66,10 +63,8 @@ public final class Positions {
     }
 
     private OptionalLong fetched(int partition) {
-      List<Fetched> own = fetches.stream().filter(each -> each.partition() == partition).toList();
-      long newestMs = own.stream().mapToLong(Fetched::ageMs).min().orElse(0);
-      return own.stream()
-          .filter(each -> each.ageMs() <= newestMs + MOVED_MS)
+      return fetches.stream()
+          .filter(each -> each.partition() == partition)
           .mapToLong(Fetched::offset)
           .min();
     }

@@ -45,16 +45,16 @@ class ParentsTest {
   void aChildWaitsForAGrandparentForAsLongAsThatIsRead() {
     var child = parents.passed(3, 10);
     for (int offset = 0; offset < 10; offset++) {
-      know(List.of(), new Fetched(0, offset, 0), new Fetched(1, 10, 0));
+      know(List.of(), new Fetched(0, offset), new Fetched(1, 10));
       assertWaits(child, Parents.STILL_MS / 2);
     }
-    know(List.of(), new Fetched(0, 10, 0), new Fetched(0, 3, 5_000));
+    know(List.of(), new Fetched(0, 10));
     assertEnds(child);
   }
 
   @Test
   void anotherMembersRowsCountOnceTheyAreCommitted() {
-    know(List.of(new InGroup(Set.of(2), Map.of(0, 19L))), new Fetched(0, 25, 0));
+    know(List.of(new InGroup(Set.of(2), Map.of(0, 19L))), new Fetched(0, 25));
     var child = parents.passed(2, 20);
     assertWaits(child, Parents.STILL_MS / 3);
     known = failedFuture(new IOException());
@@ -72,6 +72,29 @@ class ParentsTest {
     assertEnds(child);
     assertThat(child).isCompletedExceptionally();
     assertThat(parents.passed(1, 10)).isNotDone();
+  }
+
+  @Test
+  void aPositionThatComesAndGoesIsNoProgress() {
+    var member = List.of(new InGroup(Set.of(0, 3), Map.of()));
+    know(member);
+    var child = parents.passed(3, 10);
+    for (int round = 0; round < 2; round++) {
+      know(member, new Fetched(0, 5));
+      loop.advance(Parents.STILL_MS / 3);
+      know(member);
+      loop.advance(Parents.STILL_MS / 3);
+    }
+    assertThat(child).isDone();
+  }
+
+  @Test
+  void aTwinThatHasCaughtUpDoesNotEndTheWait() {
+    know(List.of(), new Fetched(0, 25));
+    var child = parents.passed(1, 10);
+    assertWaits(child, Parents.LOOK_MS / 2);
+    know(List.of(), new Fetched(0, 25), new Fetched(0, 0));
+    assertWaits(child, Parents.STILL_MS / 2);
   }
 
   @Test
