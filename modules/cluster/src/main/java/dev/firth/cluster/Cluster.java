@@ -213,6 +213,10 @@ public final class Cluster implements Writes, Owners {
     return counters.visibleTimes();
   }
 
+  public boolean ready() {
+    return current.ready();
+  }
+
   public NodeStatus status() {
     NodeStatus status = current.status();
     return status

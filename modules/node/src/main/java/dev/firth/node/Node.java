@@ -201,6 +201,11 @@ public final class Node {
     return cluster.identity();
   }
 
+  /** As {@link NodeStatus#ready}, without the cost of a whole status. */
+  public boolean ready() {
+    return cluster.ready();
+  }
+
   public NodeStatus status() {
     List<NodeStatus.Compaction> backlogs = new ArrayList<>();
     upkeep

@@ -187,7 +187,7 @@ public final class Routes {
   }
 
   private ApiResponse readiness() {
-    boolean ready = notice.answerProbe(reports.latest().ready() && trouble.get().isEmpty());
+    boolean ready = notice.answerProbe(node.ready() && trouble.get().isEmpty());
     return ApiResponse.json(ready ? 200 : 503, Map.of("ready", ready));
   }
 
