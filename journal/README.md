@@ -400,6 +400,9 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Swapping two columns' names made retention go by the wrong one](bugs/retention-after-swapped-names.md)
 - [Retention dropped fresh files whose bounds were in milliseconds](bugs/retention-by-false-bounds.md)
 - [Retention dropped rescued rows minutes after they were acknowledged](bugs/retention-of-rescued-rows.md)
+- [An upgrade made an erasure take rows that had come after it](bugs/erasure-across-the-upgrade.md)
+- [An erasure ended while a malformed rescued row still had the values](bugs/erasure-missed-rescued-rows.md)
+- [After an erasure, Kafka's search by time was far too early](bugs/search-by-time-after-an-erasure.md)
 
 ## The object store
 
@@ -641,6 +644,10 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [An import makes columns whose names engines reserve](bugs/import-reserved-names.md)
 - [A line torn in a folder's column stopped the job](bugs/import-torn-folder-cell.md)
 - [Another robot's equal file was taken for a moved one](bugs/import-twin-taken-for-moved.md)
+- [`--new-files` loaded copies, moved objects and files that had been streamed](bugs/import-copies.md)
+- [Leads on imports that needed no change, or allow none](bugs/import-leads.md)
+- [`--new-files` skipped a file whose import had been rolled back](bugs/import-rolled-back-files.md)
+- [With `"check_pages": false`, false statistics hid rows](bugs/import-unchecked-pages.md)
 
 ## Clients and ways to write
 
@@ -706,6 +713,22 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Python's spool forgot damage in a held file](bugs/spool-held-file-slot.md)
 - [Python's `refused()` failed on a frame with NaN beside a large integer](bugs/spool-refused-gaps.md)
 - [Python's spool called a stored frame refused after a column was added](bugs/spool-stored-gaps.md)
+- [Writes of several keys passed the window of files](bugs/bundles-passed-the-window-of-files.md)
+- [Two of the clients' requests waited 15 s for a paused node](bugs/clients-waited-out-a-pause.md)
+- [Three kinds of damage could not be given up](bugs/damage-that-refused-its-drop.md)
+- [A write of no rows was acknowledged under a used ID](bugs/empty-write-under-a-used-id.md)
+- [Refused clients shut other nodes out](bugs/full-lobby-shut-out-nodes.md)
+- [Full owners turned a write of several keys away in turn](bugs/full-owners-refused-in-turn.md)
+- [NaN in a pandas cell was refused under a column's former name](bugs/gaps-under-a-former-name.md)
+- [The heap's test failed when a consumer met a record over its limit](bugs/heap-test-raced-a-limit.md)
+- [A late commit landed after the clock had jumped ahead](bugs/late-commit-after-a-clock-jump.md)
+- [What became of the other leads on clients and spools](bugs/leads-of-clients.md)
+- [Writes on one HTTP connection were acknowledged against their offsets](bugs/pipelined-writes-out-of-order.md)
+- [`/ready` answered from a status that was 0.1 s old](bugs/readiness-was-stale.md)
+- [A write is refused for good, and an earlier try of it lands](bugs/refused-try-and-a-late-one.md)
+- [The status page and the age of invisible writes said untrue things](bugs/status-page-untrue.md)
+- [Three faults of tokens that stay open](bugs/what-tokens-still-allow.md)
+- [A writer missed that a restore had lost its writes](bugs/writer-missed-a-restore.md)
 
 ## Followers and Kafka
 
@@ -764,6 +787,12 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A rescued Kafka record lost its key](bugs/rescued-record-lost-its-key.md)
 - [Other records passed for a Kafka batch's retry](bugs/reused-sequence-passed-for-a-retry.md)
 - [A static member's group never read a doubling's partitions](bugs/static-member-missed-a-doubling.md)
+- [`wait_visible` could return before a repeated write was visible](bugs/duplicate-without-offset-was-not-visible.md)
+- [Followers stopped while nodes were cut from each other](bugs/followers-stopped-in-a-split.md)
+- [Java's producer doubled a record after a new leader had answered](bugs/java-producer-doubled-at-a-new-leader.md)
+- [Kafka's clients skipped rows or stopped after a restore](bugs/kafka-clients-across-a-restore.md)
+- [Two faults that lie in Kafka's clients](bugs/kafka-faults-in-the-clients.md)
+- [Smaller leads about Kafka's clients](bugs/kafka-leads.md)
 
 ## Commands, operations and security
 
@@ -879,3 +908,6 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A review of the last changes before 0.4.0](runs/review-before-0.4.md)
 - [What the fixes after 0.4.0 cost](runs/cost-of-0.5.md)
 - [Review of the tests that changed for 0.5.0](runs/review-of-changed-tests-for-0.5.md)
+- [Every HTTP route on a small node, in a stall](runs/every-http-route-in-a-stall.md)
+- [`fleet-gateways` fills one machine](runs/fleet-gateways-fills-the-machine.md)
+- [Leads on upkeep, engines and erasure](runs/leads-on-upkeep.md)
