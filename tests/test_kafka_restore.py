@@ -42,7 +42,8 @@ def test_no_client_goes_on_from_an_undone_past(tmp_path: Path) -> None:
         with cluster.serving(node.name, port, node.kafka):
             assert not failures(producer, range(2, 5))
             strict = clients.enter_context(consuming(cluster, TABLE, 1))
-            assert [record.offset() for record in strict.consume(5, 120)] == list(range(5))
+            for offset in range(5):
+                assert eventually(lambda: strict.poll(1), "a record", 120).offset() == offset
             poll_until(lambda: all(4 in x.numbers for x in members), "the lost rows", *members)
 
         put_back(cluster, backup)

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicPartition;
@@ -58,7 +59,10 @@ class SearchByTimeTest {
         cluster
             .delayLogUntil(released)
             .thenApply(_ -> System.currentTimeMillis())
-            .whenComplete((_, _) -> released.complete(null));
+            // The row's file must not be named within that same millisecond.
+            .whenCompleteAsync(
+                (_, _) -> released.complete(null),
+                CompletableFuture.delayedExecutor(2, TimeUnit.MILLISECONDS));
     write(topic, startMs, -HOUR_MS);
     assertThat(offsetAt(topic, loggedMs.get() + 1)).isEqualTo(NONE);
   }

@@ -98,6 +98,8 @@ class ClusterTagTest {
   @Test
   void nodesThatRunTogetherComeToNameOneRunAndACopyAnother() throws Exception {
     while (!runAt(own.url(0)).equals(runAt(own.url(1)))) {
+      // A node's greeting can time out on a busy machine. A client's tag then makes it ask again.
+      var _ = status(own, 1);
       Thread.sleep(20);
     }
     try (TestCluster copy = own.copy()) {

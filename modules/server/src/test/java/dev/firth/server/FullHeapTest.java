@@ -81,7 +81,8 @@ class FullHeapTest {
               claims.add(heap.open(use));
               claims.getLast().force(heap.heapBytes() / 100 * percent);
             });
-        while (heap.admitsSmall(MemoryUse.Kind.WRITING)) {
+        // The node may have added up the uses amid these claims.
+        while (heap.admitsSmall(MemoryUse.Kind.WRITING) || heap.admitsSmall(MemoryUse.Kind.STATE)) {
           Thread.sleep(5);
         }
 
