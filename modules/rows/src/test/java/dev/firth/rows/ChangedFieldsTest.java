@@ -2,6 +2,7 @@ package dev.firth.rows;
 
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.wire.RowWriter;
 import java.nio.ByteBuffer;
@@ -75,6 +76,16 @@ class ChangedFieldsTest {
     var changed = new ChangedFields(layout(history, 1), 0);
 
     assertThat(Stream.of("pose", "other").filter(changed::areOutside)).containsExactly("other");
+  }
+
+  @Test
+  void rowsThatMayLackARequiredColumnAreRefusedOutright() {
+    for (var later : List.of(List.of(A.asRequired()), List.of(A, B.asRequired()))) {
+      StreamLayout layout = layout(List.of(List.of(A), later), 1);
+      var earlier = new OtherSchema(RowSchema.of(layout, 0), RowSchema.of(layout, 1));
+      assertThatThrownBy(earlier::requireUsable)
+          .hasMessageContaining("column '%s'", later.getLast().name());
+    }
   }
 
   /** Rows of two floats, each with a value in one. */

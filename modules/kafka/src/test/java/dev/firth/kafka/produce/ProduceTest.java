@@ -159,6 +159,14 @@ class ProduceTest {
     assertThat(answersToEqualRecords("librdkafka")).containsOnly(Errors.NONE);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Java's producer too may send a logged record again in a new epoch",
+      withExceptions = AssertionError.class)
+  void aNewRecordOfJavasProducerIsStoredThoughItEqualsARecentOne() throws Exception {
+    assertThat(answersToEqualRecords("apache-kafka-java")).containsOnly(Errors.NONE);
+  }
+
   /** Each answer is to an epoch's first batch, which has a record that was just acknowledged. */
   private static List<Errors> answersToEqualRecords(String software) throws Exception {
     try (KafkaCluster single = new KafkaCluster(1);

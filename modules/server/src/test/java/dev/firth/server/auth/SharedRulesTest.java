@@ -180,6 +180,7 @@ class SharedRulesTest {
 
     assertThat(inForce.get("upgraded").revocations()).hasSize(1);
     assertThat(loop.await(new Storage(loop, store).marks().read(SharedRules.KEY)).counter())
+        .isPositive()
         .isEqualTo(inForce.get("upgraded").counter());
   }
 
