@@ -341,6 +341,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Trino's CREATE TABLE failed in a namespace without a location](bugs/trinos-create-table.md)
 - [An engine's expiry crashed on the guard branch](bugs/guard-without-a-schema.md)
 - [Spark's INSERT OVERWRITE removed the rows that arrived while it ran](bugs/insert-overwrite.md)
+- [The guard on empty overwrites refused ordinary deletes](bugs/refused-deletes.md)
 - [A MERGE that only inserted stopped retention and compaction for an hour](bugs/inserting-merge.md)
 - [A repeated catalog call undid a later change, or answered with another's table](bugs/late-repeats-in-the-catalog.md)
 - [A stream that polled all along lost its place on a quiet table](bugs/lease-on-a-quiet-table.md)

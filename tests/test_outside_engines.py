@@ -207,9 +207,8 @@ def test_sparks_statements_keep_arriving_rows_or_are_refused(
         eventually(lambda: hold_of(cluster, table).get("applications"), "the scan's report")
         with pytest.raises(Exception, match="may have arrived while it ran"):
             read.where("n > 0").writeTo(name).overwritePartitions()
-        for some_or_none in ("n > 0", "n < 0"):
-            with pytest.raises(Exception, match="may have arrived while it ran"):
-                read.where(some_or_none).write.insertInto(name, overwrite=True)
+        with pytest.raises(Exception, match="may have arrived while it ran"):
+            read.where("n > 0").write.insertInto(name, overwrite=True)
         spark.sql(f"UPDATE {name} SET n = -2 WHERE n = 0")
         spark.sql(
             f"MERGE INTO {name} t USING (SELECT 1 AS n) s ON t.n = s.n "
@@ -248,8 +247,14 @@ def test_sparks_statements_remove_only_the_imported_rows_that_they_read(
             read.write.insertInto(name, overwrite=True)
         with pytest.raises(Exception, match="may have arrived while it ran"):
             read.writeTo(name).createOrReplace()
+        with pytest.raises(Exception, match="may have arrived while it ran"):
+            read.where("n < 0").writeTo(name).createOrReplace()
+        assert numbers(cluster, table, 0) == [2, 4, 5, 6]
 
-    assert numbers(cluster, table, 0) == [2, 4, 5, 6]
+        load(7)
+        spark.sql(f"TRUNCATE TABLE {name}")
+
+    assert numbers(cluster, table, 0) == []
 
 
 def test_sparks_report_of_a_scan_for_a_change_holds_compaction_until_its_commit(

@@ -42,21 +42,21 @@ It had asked which engine sent a commit. The rule is now about the commit alone:
 The head keeps, for each application, the versions that its reported scans name. A lower bound on what a statement read is the latest of: the version of a grace period ago, the application's oldest scan, its uncommitted copy-on-write scans, and a snapshot that the commit states.
 The oldest scan is new. It lets a job clean a table just after an import, which the first fix's proofs would have refused for an hour.
 
-An empty overwrite is committed as a `delete`, exactly as `TRUNCATE` is. What tells them apart is that only a statement which has read the table can have missed rows, and that one has reported a scan.
+An empty overwrite is committed as a `delete`, exactly as `TRUNCATE` is. We tried to tell them apart, since only a statement which has read the table can have missed rows, and that one has reported a scan.
 
 | Option for a `delete` | Verdict |
 |---|---|
 | Demand proof, as of an overwrite | `TRUNCATE` and a `DELETE` of a partition report no scan, so a wrong import could not be deleted for an hour |
 | Go by the application's oldest scan | The same, for anyone who had looked at the table before that import |
-| **Go by its last scan, and forget that scan with the refusal** | Chosen. A query, new rows and then `TRUNCATE` fails once. An empty overwrite scans again, and is judged again. |
+| Go by its last scan, and forget that scan with the refusal | Built, and [removed again](refused-deletes.md). A query, new rows and then `TRUNCATE` fails once. An empty overwrite scans again, and is judged again. |
 
-That refusal is a 400, since the library would repeat a 409 by itself and then get through. Reports are sent in the background, so a commit first waits for those that its node has received, and a `delete` looks again after 2 s before it is refused.
+Reports are sent in the background, so a commit first waits for those that its node has received.
 
 **Cost.** A query by an `admin` application swaps the head, at most once for each version. A program that names fresh files in an overwrite must state its snapshot. So must a backfill that reads nothing, within a grace period of an import into its partitions.
 
 **Engines' own files were exempt,** until the test of the operator's tools had PyIceberg copy an import's rows while the overwrite ran. Now any file counts that is newer than the version read, if Firth has committed since that version. The guess by folder and null offsets is gone.
 
-The same test had a `MERGE` that only inserted vouch for a later overwrite, so an append now uses up a scan too. It also found the second of one application's two statements refused, so each scan now counts by itself.
+The same test had a `MERGE` that only inserted vouch for a later overwrite, so [its append](refused-deletes.md#beside-the-applications-own-appends) now uses up a scan too. It also found the second of one application's two statements refused, so each scan now counts by itself.
 
 It also found old partitions refused after an expiry, since only retained versions told how old a file is. A root now keeps the numbers and times of up to six versions that it replaces (`VersionTimes`).
 
@@ -72,12 +72,11 @@ Neither a report nor a commit names its statement. We read Iceberg's `SparkWrite
 |---|---|
 | A query, new rows, and a `DELETE` that touches every file commits | An overwrite scans, new rows, a `DELETE` scans, and the overwrite commits first |
 | The same | A frame is read and cached, new rows, a `DELETE` is explained or fails or `SELECT *, _file` runs, and the frame overwrites the table |
-| A query, new rows, another query, and `TRUNCATE` | An empty overwrite scans, new rows, a query, and the overwrite commits |
-| `TRUNCATE` | An empty overwrite whose report is off or lost. A table with no version yet gets no report either. |
+| A query, new rows, and `TRUNCATE` | An empty overwrite scans, new rows, and the overwrite commits |
 
 `overwritePartitions()` marks its commit, so no `DELETE` vouches for that one. Otherwise, to refuse the right column is to refuse the left, which is plain use. Two ways to get more evidence fail, by reasoning:
 
 - A version in `write.data.path`, which the statement's files would echo. Spark takes it from a table object that its statements share and refresh, so the other statement moves it too. An empty result has no files.
 - A decoy file, which a filter removes and a list of names does not. The library skips files of no rows, so the decoy would need false counts.
 
-`aStatementThatItsApplicationIsStillRunningDoesNotVouchForIt` stays marked as expected to fail.
+`aStatementThatItsApplicationIsStillRunningDoesNotVouchForIt` and `anOverwriteThatWritesNothingRemovesNoRowThatArrivedWhileItRan` are marked as expected to fail.

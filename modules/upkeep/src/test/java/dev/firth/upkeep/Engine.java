@@ -67,9 +67,6 @@ final class Engine implements TableOperations {
   /** Runs once, when a commit has been built and is about to be sent. */
   Runnable beforeCommit = () -> {};
 
-  /** If positive, reports of scans are sent in the background after so long. */
-  long reportDelayMs;
-
   private final OneNode node;
   private TableMetadata current;
 
@@ -236,11 +233,6 @@ final class Engine implements TableOperations {
     byte[] body = Json.write(report);
     List<String> path = List.of((TABLES + "/events/metrics").split("/"));
     ApiRequest request = new ApiRequest("POST", path, Map.of(), headers, body, access);
-    if (reportDelayMs > 0) {
-      var _ =
-          node.loop.sleep(reportDelayMs).thenCompose(_ -> node.tables.catalog().handle(request));
-      return;
-    }
     assertThat(node.loop.await(node.tables.catalog().handle(request)).status()).isEqualTo(204);
   }
 

@@ -4,6 +4,7 @@ import static dev.firth.upkeep.OneNode.SELF;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.firth.runtime.Json;
 import dev.firth.tables.head.RewriteHold;
@@ -46,43 +47,63 @@ class EngineOverwritesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "It sends the same requests as a query and then TRUNCATE",
+      withExceptions = AssertionError.class)
   void anOverwriteThatWritesNothingRemovesNoRowThatArrivedWhileItRan() {
     flush(10);
-    for (int n = 11; n <= 12; n++) {
-      engine.reportQuery("job", 1);
-      var empty =
-          bySpark(engine.table().newOverwrite()).overwriteByRowFilter(Expressions.alwaysTrue());
+    engine.reportQuery("job", 1);
+    var empty =
+        bySpark(engine.table().newOverwrite()).overwriteByRowFilter(Expressions.alwaysTrue());
+    flush(11);
+
+    var _ = catchThrowable(empty::commit);
+
+    assertThat(engine.numbers()).contains(11);
+  }
+
+  @Test
+  void aDeleteOfWholeFilesCommitsThoughMatchingRowsArriveAfterEachScan() {
+    for (int n = 10; n < 13; n++) {
       flush(n);
+      engine.reportQuery("job", 1);
+      var delete =
+          bySpark(engine.table().newDelete()).deleteFromRowFilter(Expressions.equal("n", n));
+      flush(n);
+      flush(n + 10);
 
-      assertThatThrownBy(empty::commit).hasMessageContaining(UNSEEN);
+      delete.commit();
     }
-    assertThat(engine.numbers()).containsExactly(10, 11, 12);
+
+    assertThat(engine.numbers()).containsExactly(20, 21, 22);
   }
 
   @Test
-  void anEarlierQueryStopsATruncationOnlyOnce() {
+  void anEarlierQueryDoesNotStopATruncation() {
     flush(10);
-    truncate();
     engine.reportQuery("job", 1);
     flush(11);
 
-    assertThatThrownBy(this::truncate).hasMessageContaining("Run it again");
-    truncate();
+    bySpark(engine.table().newDelete()).deleteFromRowFilter(Expressions.alwaysTrue()).commit();
 
     assertThat(engine.numbers()).isEmpty();
   }
 
   @Test
-  void aDeleteIsNotRefusedBecauseItsReportIsSlow() {
-    flush(10);
+  void aStatementCommitsThoughItsApplicationAppendsMeanwhile() throws IOException {
+    flush(9);
     engine.reportQuery("job", 1);
-    flush(11);
-    engine.reportDelayMs = 1_000;
-    engine.reportQuery("job", 1);
+    DataFile planned = flush(10);
+    plan("job");
+    bySpark(engine.table().newAppend()).appendFile(engine.upload("inserted", 1)).commit();
+    IntStream.range(11, 41).forEach(this::flush);
 
-    truncate();
+    bySpark(engine.table().newOverwrite())
+        .deleteFile(planned)
+        .addFile(engine.upload("copy", 1))
+        .commit();
 
-    assertThat(engine.numbers()).isEmpty();
+    assertThat(engine.numbers()).hasSize(33).doesNotContain(10);
   }
 
   @Test
@@ -160,6 +181,20 @@ class EngineOverwritesTest {
 
   @Test
   void aMergeThatOnlyInsertedDoesNotVouchForIt() throws IOException {
+    flush(10);
+    engine.reportQuery("job", 1);
+    flush(11);
+    plan("job");
+    commitMergeThatOnlyInserts();
+
+    assertThatThrownBy(overwriteAll()::commit).hasMessageContaining(UNSEEN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without its counts, its commit looks like any other append",
+      withExceptions = AssertionError.class)
+  void anOlderSparksMergeThatOnlyInsertedDoesNotVouchForIt() throws IOException {
     flush(10);
     engine.reportQuery("job", 1);
     flush(11);
@@ -243,7 +278,7 @@ class EngineOverwritesTest {
     IntStream.range(10, 40).forEach(this::flush);
     assertThat(node.count("compactions")).isZero();
 
-    bySpark(engine.table().newAppend()).appendFile(engine.upload("merged", 1)).commit();
+    commitMergeThatOnlyInserts();
     node.loop.advance(100_000);
 
     assertThat(node.count("compactions")).isPositive();
@@ -302,8 +337,11 @@ class EngineOverwritesTest {
     return update.set("spark.app.id", "job").set("app-id", "job");
   }
 
-  private void truncate() {
-    bySpark(engine.table().newDelete()).deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+  private void commitMergeThatOnlyInserts() throws IOException {
+    bySpark(engine.table().newAppend())
+        .set("spark.merge-into.num-target-rows-inserted", "1")
+        .appendFile(engine.upload("merged", 1))
+        .commit();
   }
 
   private void plan(String application) {

@@ -14,7 +14,6 @@ import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.RewriteHold;
 import dev.firth.wire.TableName;
-import dev.firth.wire.TableRef;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -123,12 +122,6 @@ final class Statements {
 
   static boolean isFromJavaLibrary(ApiRequest request) {
     return request.headers().getOrDefault("x-client-version", "").startsWith("Apache Iceberg");
-  }
-
-  CompletableFuture<Void> forgetLastScan(TableRef table, String application) {
-    return commits
-        .submit(table.name(), new Change.ForgetLastScan(table.uuid(), application))
-        .thenAccept(_ -> {});
   }
 
   private CompletableFuture<Void> record(TableName name, String application, ScanReport report) {

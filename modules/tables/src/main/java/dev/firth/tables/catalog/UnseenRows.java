@@ -1,6 +1,5 @@
 package dev.firth.tables.catalog;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -24,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
@@ -37,8 +35,6 @@ import org.apache.iceberg.SnapshotSummary;
 final class UnseenRows {
   /** The field of a snapshot's summary in which a program states the snapshot that it has read. */
   private static final String READ_SNAPSHOT = "firth.read-snapshot";
-
-  private static final long REPORT_MS = 2_000;
 
   private final Context context;
   private final Statements statements;
@@ -79,53 +75,26 @@ final class UnseenRows {
                 removals, 1, new UnseenRows(context, statements, head, table, checkpoint)::check));
   }
 
-  /** A streaming table is never replaced, and no rows arrive on any branch but the main one. */
+  /**
+   * A streaming table is never replaced, and no rows arrive on any branch but the main one. A
+   * delete by filter, such as TRUNCATE, rightly takes effect at its commit.
+   */
   private static boolean mayRemoveRows(Head.Table head, OutsideCommit commit, Snapshot snapshot) {
     return snapshot.parentId() == null
         ? commit.replacesMain() && head.progress().buckets() == 0
         : !commit.onlyAdvancesSideBranches()
-            && (DataOperations.OVERWRITE.equals(snapshot.operation())
-                || DataOperations.DELETE.equals(snapshot.operation()));
+            && DataOperations.OVERWRITE.equals(snapshot.operation());
   }
 
   private CompletableFuture<Void> check(Snapshot snapshot) {
-    boolean deletes = DataOperations.DELETE.equals(snapshot.operation());
-    return removesUnseenRows(head, snapshot)
-        .thenCompose(
-            unseen -> unseen && deletes ? afterSlowReports(snapshot) : completedFuture(unseen))
-        .thenCompose(
-            unseen ->
-                !unseen ? Futures.done() : deletes ? refuseDelete(snapshot) : refuseOverwrite());
-  }
-
-  /** The report of a delete's own scan may be on its way through another node. */
-  private CompletableFuture<Boolean> afterSlowReports(Snapshot snapshot) {
-    TableName name = table.ref().name();
-    return context
-        .loop()
-        .sleep(REPORT_MS)
-        .thenCompose(_ -> context.heads().read(name))
-        .thenCompose(
-            stored -> removesUnseenRows(TableCalls.visible(name, stored.head()), snapshot));
-  }
-
-  private CompletableFuture<Boolean> removesUnseenRows(Head.Table latest, Snapshot snapshot) {
-    Optional<Application> application =
-        latest.hold().applications().of(snapshot, context.loop().wallMs());
-    long seen = certainlySeen(snapshot, application);
-    if (!DataOperations.DELETE.equals(snapshot.operation())) {
-      return removesRowsAfter(seen, snapshot);
-    }
-    // TRUNCATE reads nothing, and rightly takes effect at its commit. An overwrite with an empty
-    // result sends the same commit, and differs only by the scan that came before.
-    return application
-        .map(Application::last)
-        .map(last -> removesRowsAfter(Math.max(seen, last), snapshot))
-        .orElseGet(() -> completedFuture(false));
+    return removesRowsAfter(certainlySeen(snapshot), snapshot)
+        .thenCompose(unseen -> unseen ? refuseOverwrite() : Futures.done());
   }
 
   /** The latest version that is known to be no newer than the one that the statement read, or 0. */
-  private long certainlySeen(Snapshot snapshot, Optional<Application> application) {
+  private long certainlySeen(Snapshot snapshot) {
+    Optional<Application> application =
+        head.hold().applications().of(snapshot, context.loop().wallMs());
     Map<String, String> summary = requireNonNullElse(snapshot.summary(), Map.of());
     String stated = summary.get(READ_SNAPSHOT);
     long old = VersionTimes.sequenceAt(metadata.snapshots(), statements.earliestStartMs());
@@ -159,22 +128,5 @@ final class UnseenRows {
             ErrorCode.CONFLICT,
             "This overwrite of %s would remove rows that may have arrived while it ran. Use DELETE, UPDATE or MERGE with rest-metrics-reporting-enabled on, set the snapshot property %s to the ID of the snapshot that it reads, or wait until its partitions have not changed for the grace period"
                 .formatted(table.ref().name(), READ_SNAPSHOT)));
-  }
-
-  /**
-   * The scan may have been that of an earlier query, so it must not stop the next statement too.
-   * This refusal is no conflict, as the engine would then send the same commit again by itself.
-   */
-  private CompletableFuture<Void> refuseDelete(Snapshot snapshot) {
-    FirthException refusal =
-        new FirthException(
-            ErrorCode.INVALID,
-            "This statement would remove rows of %s that may have arrived while it ran, as they are newer than its application's last scan. Run it again"
-                .formatted(table.ref().name()));
-    return statements
-        .forgetLastScan(
-            table.ref(), requireNonNull(snapshot.summary().get(CatalogProperties.APP_ID)))
-        .exceptionally(_ -> null)
-        .thenCompose(_ -> failedFuture(refusal));
   }
 }

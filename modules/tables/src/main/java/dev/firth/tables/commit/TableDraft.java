@@ -313,10 +313,6 @@ final class TableDraft {
     return setHold(hold.with(hold.applications().with(change.scan(), nowMs)));
   }
 
-  boolean forgetLastScan(Change.ForgetLastScan change) {
-    return setHold(hold.with(hold.applications().withoutLastScan(change.application())));
-  }
-
   private boolean setHold(RewriteHold next) {
     boolean changes = !next.equals(hold);
     hold = next;

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -22,28 +23,22 @@ public record Applications(@JsonValue List<Application> all) {
 
   private static final int MAX_APPLICATIONS = 32;
   private static final int MAX_COPIES = 16;
+  private static final String MERGE_INSERTED = "spark.merge-into.num-target-rows-inserted";
 
   /**
    * Versions are given by their sequence numbers.
    *
    * @param oldest the oldest version that it has scanned
-   * @param last the version of its last scan, unless a delete has been refused because of it
    * @param copies the version of each copy-on-write statement that has not committed, in order
    * @param holdsUntilMs until when a statement of it keeps files from being rewritten
    * @param knownUntilMs when no statement that it has reported can still be running
    */
   public record Application(
-      String id,
-      long oldest,
-      @Nullable Long last,
-      List<Long> copies,
-      long holdsUntilMs,
-      long knownUntilMs) {
+      String id, long oldest, List<Long> copies, long holdsUntilMs, long knownUntilMs) {
     private Application with(Scan scan, long nowMs) {
       return new Application(
           id,
           Math.min(oldest, scan.sequence()),
-          scan.sequence(),
           scan.copies()
               ? Stream.concat(copies.stream(), Stream.of(scan.sequence()))
                   .sorted()
@@ -54,17 +49,10 @@ public record Applications(@JsonValue List<Application> all) {
           renew(knownUntilMs, nowMs, 2 * scan.longestMs()));
     }
 
-    /**
-     * A commit does not name its statement, so it uses up the copy that would permit the most. An
-     * append does too, as it may be a MERGE that only inserts.
-     */
+    /** A commit does not name its statement, so it uses up the copy that would permit the most. */
     private Application afterCommit() {
       return new Application(
-          id, oldest, last, copies.subList(0, Math.max(0, copies.size() - 1)), 0, knownUntilMs);
-    }
-
-    private Application withoutLast() {
-      return new Application(id, oldest, null, copies, holdsUntilMs, knownUntilMs);
+          id, oldest, copies.subList(0, Math.max(0, copies.size() - 1)), 0, knownUntilMs);
     }
 
     private static long renew(long untilMs, long nowMs, long ms) {
@@ -103,17 +91,19 @@ public record Applications(@JsonValue List<Application> all) {
                 Comparator.comparing((Application one) -> !one.copies().isEmpty())
                     .thenComparingLong(Application::knownUntilMs)));
       }
-      next.add(new Application(scan.application(), scan.sequence(), null, List.of(), 0, 0));
+      next.add(new Application(scan.application(), scan.sequence(), List.of(), 0, 0));
     }
     return new Applications(next).change(scan.application(), one -> one.with(scan, nowMs));
   }
 
   public Applications after(Snapshot committed) {
-    return change(idOf(committed), Application::afterCommit);
+    return isPlainAppend(committed) ? this : change(idOf(committed), Application::afterCommit);
   }
 
-  public Applications withoutLastScan(String id) {
-    return change(id, Application::withoutLast);
+  /** A MERGE that only inserts is an append too, but Spark adds its counts to the summary. */
+  private static boolean isPlainAppend(Snapshot snapshot) {
+    return DataOperations.APPEND.equals(snapshot.operation())
+        && !snapshot.summary().containsKey(MERGE_INSERTED);
   }
 
   private Stream<Application> known(long nowMs) {
