@@ -22,4 +22,26 @@ Ranges are over the six timed windows of 5 s. The store took 3.1 to 3.3 cores. E
 
 I had expected the lost turns to matter, since the simulation shows waits of 14 s from them alone. Here their fix cannot be told from noise.
 
-This says nothing about [70 separate machines](gateways-on-separate-machines.md), where many more buckets moved.
+## A load that holds
+
+With each stream at 70%, or 1,050 MB/s, three runs of deef971b on another such VM kept every promise. No load between that and 1,500 was tried. The waits suggest that little more would hold.
+
+| MB/s | Longest wait | Rows visible | Machine's cores |
+|---|---|---|---|
+| 1,039 | 4.7 s | 5.4 s | 24.8 |
+| 1,026 | 6.7 s | 5.6 s | 26.1 |
+| 1,013 | 10.7 s | 5.8 s | 25.5 |
+
+## `fleet-kill`
+
+It took turns with those runs, and **broke the 15 s three times of three.** None of the runs counts, as the nodes waited longer for a core than they ran. This VM was short of the 1,500 MB/s even before the kill, at 1,294 to 1,454. No release was run beside it, so that does not show whether the VM or the code is slower.
+
+| MB/s | Longest wait | Longest with no answer from a bucket | Rows visible | Cores: nodes, clients, machine |
+|---|---|---|---|---|
+| 1,109 | 28.1 s | 21.2 s | 9.8 s | 12.2, 13.0, 29.0 |
+| 1,056 | 27.3 s | 23.1 s | 8.0 s | 11.9, 13.2, 29.5 |
+| 1,109 | 25.0 s | 15.2 s | 7.7 s | 12.0, 12.9, 29.2 |
+
+A lead: in the 5 s after the kill, the five other nodes took only 321 to 599 MB/s, with 26 to 28 cores busy. The import and the clients' new connections fall in that window.
+
+None of this says anything about [70 separate machines](gateways-on-separate-machines.md), where many more buckets moved.

@@ -195,6 +195,25 @@ final class BundleOutcomeStoriesTest {
   }
 
   @Stories
+  void aDamagedSegmentThatHoldsUpAVerdictIsNamed(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    String log = "logs/" + story.incarnation(0);
+    Write[] shares = stage.unrecorded();
+    String key =
+        store(story).keysUnder(log).stream()
+            .filter(each -> new String(store(story).peek(each), ISO_8859_1).contains("unrecorded"))
+            .findAny()
+            .orElseThrow();
+    story.faults.corrupt(key, Segment.HEADER_BYTES, FOREVER);
+
+    story.world.run(A_WHILE_MS);
+
+    Damages.assertShown(story, key, "");
+    Damages.endWith(story, shares);
+  }
+
+  @Stories
   void heirsAbortItIfTheCoordinatorDiesToo(long seed) {
     Stage stage = new Stage(seed);
     Write[] shares = stage.loggedByAllButOne(20_000);

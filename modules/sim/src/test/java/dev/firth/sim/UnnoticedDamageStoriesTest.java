@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
+import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -35,6 +38,32 @@ final class UnnoticedDamageStoriesTest {
 
       assertThat(write.acknowledged()).as("acknowledged on the empty disk").isFalse();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A record that cannot be read never shows its node to be silent",
+      withExceptions = KnownMiss.class)
+  void newTablesAvoidAHungNodeWhoseRecordIsDamaged() {
+    KnownMiss.assertNoneIn(
+        3,
+        seed -> {
+          Story story = new Story(seed, 1);
+          Host hung = story.rig.start("node-3");
+          story.until(hung::started);
+          List<Stream> unused =
+              IntStream.range(0, 16).mapToObj(n -> story.another("t" + n)).toList();
+          String record = "nodes/" + hung.node().status().self().id();
+          story.faults.pause(hung, FOREVER);
+          story.world.run(250);
+          story.faults.corrupt(record, FOREVER);
+          story.world.run(10_000);
+
+          List<Write> writes =
+              unused.stream().map(table -> story.send(table.via("node-0"))).toList();
+
+          return !story.world.runUntil(() -> writes.stream().allMatch(Write::acknowledged), 15_000);
+        });
   }
 
   @Test

@@ -223,6 +223,13 @@ public final class DeadLog {
     return bytes(part).thenCompose(bytes -> loop.compute(() -> shares(part, bytes)));
   }
 
+  /** Names the segment that makes a part {@linkplain Part#isUnreadable unreadable} as damage. */
+  public void reportDamage(Part part) {
+    if (slots.get(part.slot()) instanceof Read read) {
+      storage.damage().report(part.table().name(), read.damage());
+    }
+  }
+
   /** Reads a table's parts in some slots, each of which must have any. */
   public CompletableFuture<List<Part>> parts(TableRef table, List<Long> named) {
     return Futures.each(named, slot -> readSlot(slot, 0))

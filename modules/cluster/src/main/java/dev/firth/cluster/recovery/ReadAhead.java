@@ -132,7 +132,12 @@ final class ReadAhead {
     return Futures.map(unreadable, context.streams()::load)
         .thenCompose(
             heads -> {
-              if (heads.stream().anyMatch(Optional::isPresent)) {
+              List<TableRef> stopped =
+                  heads.stream().flatMap(Optional::stream).map(head -> head.ref()).toList();
+              if (!stopped.isEmpty()) {
+                parts.stream()
+                    .filter(part -> stopped.contains(part.table()))
+                    .forEach(log::reportDamage);
                 throw new FirthException(
                     ErrorCode.UNAVAILABLE, "The log of " + suspect.name() + " is damaged");
               }
