@@ -6,4 +6,6 @@
 
 **Fix.** Each try for the verdict reports the damaged segments of the tables that hold it up.
 
+**Left.** A write can still get 429. Both answers tell it to retry.
+
 **Test.** `BundleOutcomeStoriesTest.aDamagedSegmentThatHoldsUpAVerdictIsNamed`.
