@@ -421,6 +421,33 @@ class ReplayTest {
   }
 
   @Test
+  void erasuresKeepEveryTimeAfterTheLastRowThatAnEngineDeleted() {
+    Engine engine = new Engine(node, "firth.buckets", "2", "firth.compaction.enabled", "false");
+    // Robot 2 is in bucket 0, and robot 3 is in bucket 1.
+    write(2, () -> 2 + next % 2, 0);
+    DataFile first = node.firstFile(write(1, () -> 2, 0));
+    node.loop.advance(1_000);
+    long tooEarlyMs = node.loop.wallMs();
+    DataFile last = node.firstFile(write(1, () -> 3, 0));
+    engine.table().newDelete().deleteFile(first).deleteFile(last).commit();
+    node.loop.advance(1_000);
+    long startMs = node.loop.wallMs();
+    doubleBuckets(engine);
+
+    for (int erasures = 0; erasures < 2; erasures++) {
+      write(6, () -> 1 + next % 3, 0);
+      erase(1);
+
+      Follower follower = follower(16 << 20);
+      assertThat(follower.recordedTime(1, tooEarlyMs)).isGreaterThan(tooEarlyMs);
+      for (int bucket = 0; bucket < 4; bucket++) {
+        assertThat(follower.recordedTime(bucket, startMs)).isLessThanOrEqualTo(startMs);
+        assertThat(follower.offsetAt(bucket, startMs)).isEqualTo(2);
+      }
+    }
+  }
+
+  @Test
   void aFileThatIsLostAfterAnErasureIsAnError() {
     new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
     write(4, () -> 1 + next % 2, 0);

@@ -72,7 +72,9 @@ public final class SurvivorSurvey {
                         surveyed = first.sequence();
                         buckets(table).forEach(bucket -> raise(bucket, starts.get(bucket)));
                         return new Survivors(
-                            buckets(table).mapToObj(this::floor).toList(), starts, expiring.marks);
+                            buckets(table).mapToObj(this::floor).toList(),
+                            starts,
+                            thinned(table, expiring.marks, first.timestampMs()));
                       });
             });
   }
@@ -102,22 +104,29 @@ public final class SurvivorSurvey {
         }
         parent = snap;
       }
-      return new Expiring(
-          new Timeline(table, history, null), changes, thinned(marks, first.timestampMs()));
+      return new Expiring(new Timeline(table, history, null), changes, marks);
     }
+  }
 
-    /** Each is at most two thirds as old as the last, which leaves about 20 of five days. */
-    private static List<Mark> thinned(List<Mark> marks, long lastMs) {
-      long nowMs = lastMs + 60_000;
-      List<Mark> kept = new ArrayList<>();
-      for (Mark mark : marks) {
-        if (kept.isEmpty()
-            || 3 * (nowMs - mark.timeMs()) <= 2 * (nowMs - kept.getLast().timeMs())) {
-          kept.add(mark);
-        }
+  /**
+   * Each is at most two thirds as old as the last, which leaves about 20 of five days. The first
+   * that reaches the floors stays too, since followers may start at any time after it.
+   */
+  private List<Mark> thinned(StreamTable table, List<Mark> marks, long lastMs) {
+    long nowMs = lastMs + 60_000;
+    List<Mark> kept = new ArrayList<>();
+    for (Mark mark : marks) {
+      if (kept.isEmpty()
+          || 3 * (nowMs - mark.timeMs()) <= 2 * (nowMs - kept.getLast().timeMs())
+          || (!reachesFloors(table, kept.getLast()) && reachesFloors(table, mark))) {
+        kept.add(mark);
       }
-      return kept;
     }
+    return kept;
+  }
+
+  private boolean reachesFloors(StreamTable table, Mark mark) {
+    return buckets(table).allMatch(b -> floor(b) <= Math.max(mark.offset(b), table.start(b)));
   }
 
   private CompletableFuture<List<Long>> starts(Timeline timeline) {
