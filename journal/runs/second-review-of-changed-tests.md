@@ -39,7 +39,7 @@ Most now pass with the same assertions, or stricter ones. Some bugs are fixed on
 | A key's order across a doubling | A paused parent. The old test was only renamed. | Yes |
 | A refused write adds columns | A full heap | Yes |
 | Compaction beside two statements | Two of one application | Yes |
-| An overwrite that writes nothing | One whose scan is not reported, as in the old test | No |
+| An overwrite that writes nothing | All of it, since its guard [was removed](../bugs/refused-deletes.md) | Yes |
 
 An import of a copied file now stops, where its old test wanted a skip. Neither doubles a row.
 
@@ -54,3 +54,8 @@ An import of a copied file now stops, where its old test wanted a skip. Neither 
 | `SearchByTimeTest`'s expected failure | It could pass if a file was named in its log's millisecond | By reading | The log's answer is held for 2 ms |
 
 Two weaknesses stay. Many tests take a node's first answer, or expect no duplicate, so a stall of some seconds can fail them. The expected failure for a member that joins a hung coordinator is not strict, so it will not show a fix.
+
+## The tests that 297dadb4 changed
+
+Another reader found them rightly changed: a truncation must now commit at its first try, which also covers the removed test of a slow report, and the new checks demand exact rows or counts.
+Three checks are weaker because [the product now is](../bugs/refused-deletes.md): the empty overwrite and an older Spark's vouching `MERGE` are expected failures that the README lists, but nothing tests any more that such a `MERGE` ends its pause of compaction.
