@@ -3,6 +3,7 @@ package dev.firth.imports;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Checksums;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps the rows that attempts set aside. They lie in the import's kept folder, so they go with an
@@ -38,6 +40,9 @@ final class BadRowLists {
   private final Loop loop;
   private final Storage storage;
   private final Records records;
+
+  /** A list is of unknown size until it is read, and then takes several times that. */
+  private final Gate reads = new Gate(2);
 
   BadRowLists(Loop loop, Storage storage, Records records) {
     this.loop = loop;
@@ -90,7 +95,7 @@ final class BadRowLists {
   }
 
   /** Those of the attempt that won the part. */
-  CompletableFuture<List<BadRow>> get(Standing now, int part) {
+  CompletableFuture<List<BadRow>> get(Standing now, int part, BooleanSupplier abandoned) {
     if (now.is(State.ABORTED)) {
       throw now.closed();
     }
@@ -103,11 +108,17 @@ final class BadRowLists {
                 return completedFuture(List.of());
               }
               String key = key(now, part, won.get().attempt(), won.get().badRows());
-              return storage
-                  .find(key)
-                  .thenApply(found -> found.orElseThrow(() -> DamagedException.missing(key)))
-                  .thenCompose(
-                      blob -> loop.compute(() -> Versioned.parse(blob, Stored.class).rows()));
+              return reads.run(1, () -> read(key, abandoned));
             });
+  }
+
+  private CompletableFuture<List<BadRow>> read(String key, BooleanSupplier abandoned) {
+    if (abandoned.getAsBoolean()) {
+      throw new FirthException(ErrorCode.UNAVAILABLE, "The client has hung up");
+    }
+    return storage
+        .find(key)
+        .thenApply(found -> found.orElseThrow(() -> DamagedException.missing(key)))
+        .thenCompose(blob -> loop.compute(() -> Versioned.parse(blob, Stored.class).rows()));
   }
 }

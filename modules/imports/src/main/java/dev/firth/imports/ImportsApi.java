@@ -106,7 +106,8 @@ final class ImportsApi implements ApiHandler {
       case "POST /*/amend" -> onPlan(request, p -> amend(p, request));
       case "PUT /*/parts/*/bad-rows" ->
           onPlan(request, p -> putBadRows(p, p.part(path.get(2)), request));
-      case "GET /*/parts/*/bad-rows" -> onPlan(request, p -> badRows(p, p.part(path.get(2))));
+      case "GET /*/parts/*/bad-rows" ->
+          onPlan(request, p -> badRows(p, p.part(path.get(2)), request));
       case "POST /*/abort" -> abort(request);
       case "POST /*/parts/*/attempts" -> onPlan(request, p -> attempt(p, p.part(path.get(2))));
       case "PUT /*/parts/*/failure" ->
@@ -280,10 +281,10 @@ final class ImportsApi implements ApiHandler {
         .thenApply(_ -> Json.MAPPER.createObjectNode());
   }
 
-  private CompletableFuture<ObjectNode> badRows(Plan plan, int part) {
+  private CompletableFuture<ObjectNode> badRows(Plan plan, int part, ApiRequest request) {
     return lifecycle
         .standing(plan)
-        .thenCompose(now -> badRows.get(now, part))
+        .thenCompose(now -> badRows.get(now, part, request.abandoned()))
         .thenApply(rows -> Json.MAPPER.createObjectNode().putPOJO("rows", rows));
   }
 

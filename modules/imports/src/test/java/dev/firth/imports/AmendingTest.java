@@ -83,6 +83,27 @@ class AmendingTest {
   }
 
   @Test
+  void manyReadsOfBadRowsTakeTurnsAndAreAllAnswered() {
+    JsonNode attempt = node.ask("POST night/parts/1/attempts");
+    setAside(attempt, "x");
+    report(attempt, 1);
+    var stall = node.store.holdReads(jobs.keys(".*/bad-rows/.*").getFirst());
+
+    var reads =
+        Stream.generate(() -> node.start("GET night/parts/1/bad-rows", "")).limit(50).toList();
+    jobs.loop.advance(5_000);
+    assertThat(node.store.heldReads)
+        .as("requests, hedges included")
+        .isPositive()
+        .isLessThan(reads.size());
+
+    stall.complete(null);
+    for (var read : reads) {
+      assertThat(jobs.loop.await(read).findValuesAsText("text")).containsExactly("x");
+    }
+  }
+
+  @Test
   void badRowsGoWithAnAbort() {
     setAside(node.ask("POST night/parts/1/attempts"), "x");
     assertThat(jobs.keys(".*/bad-rows/.*")).hasSize(1);

@@ -26,6 +26,7 @@ final class UnsteadyStore implements Store {
   int requests;
   long bytesRead;
   int mostInFlight;
+  int heldReads;
 
   /** How many reads of files have begun at a position, and not from the end. */
   int forwardReads;
@@ -57,6 +58,8 @@ final class UnsteadyStore implements Store {
   private long copyingUntilMs;
   private String heldPrefix = "";
   private CompletableFuture<Void> hold = Futures.done();
+  private String heldKey = "";
+  private final CompletableFuture<Void> readHold = new CompletableFuture<>();
 
   UnsteadyStore(Loop loop, Store shared) {
     this.loop = loop;
@@ -70,8 +73,18 @@ final class UnsteadyStore implements Store {
     return hold;
   }
 
+  /** Reads of this whole object are counted, and wait, until the result is completed. */
+  CompletableFuture<Void> holdReads(String key) {
+    heldKey = key;
+    return readHold;
+  }
+
   @Override
   public CompletableFuture<Optional<Blob>> get(String key) {
+    if (key.equals(heldKey) && !readHold.isDone()) {
+      heldReads++;
+      return readHold.thenCompose(_ -> get(key));
+    }
     return read(key, () -> shared.get(key)).thenApply(this::counted);
   }
 
