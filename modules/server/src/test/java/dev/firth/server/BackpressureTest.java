@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -52,6 +53,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node's HTTP and Flight ports, before an owner whose answers the test gives by hand. */
 @Timeout(60)
@@ -68,9 +70,16 @@ class BackpressureTest {
   private final BodyBudget budget = new BodyBudget(16 << 20, loop::nowMs);
   private final int port = Ports.reserve(2);
   private final Server flight;
+  private final AtomicInteger pooledConversions = new AtomicInteger();
+  private volatile int optionalColumns;
 
   BackpressureTest() throws IOException {
-    Intake intake = new Intake(loop, new HandWrites(), null, threads.parsers(), budget);
+    Executor parsers =
+        conversion -> {
+          pooledConversions.incrementAndGet();
+          threads.parsers().execute(conversion);
+        };
+    Intake intake = new Intake(loop, new HandWrites(), null, parsers, budget);
     Gate gate = new Gate(null, true);
     Connections seats = new Connections(new Connections.Limits(64 << 20, 1_000), loop::nowMs);
     Router router = new Router();
@@ -196,6 +205,22 @@ class BackpressureTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Only the body's size decides where a write is converted",
+      withExceptions = AssertionError.class)
+  void aSmallBodyOfManyWideRowsIsConvertedOffTheIoThread() throws Exception {
+    optionalColumns = 2_000;
+    String row = "{\"robot\": \"r\"}";
+    String body = "[" + (row + ",").repeat(3_999) + row + "]";
+    try (Socket writer = post("r:1", body.length(), "")) {
+      send(writer, body);
+      answerNext(Share.class, ack(false));
+    }
+
+    assertThat(pooledConversions).as("conversions on the pool").hasPositiveValue();
+  }
+
   private <T extends Request> T answerNext(Class<T> kind, Answer answer) throws Exception {
     Arrival next = arrivals.take();
     loop.execute(() -> next.callback().accept(answer));
@@ -245,11 +270,16 @@ class BackpressureTest {
   private final class HandWrites implements Writes {
     @Override
     public CompletableFuture<StreamTable> table(TableName name) {
-      Schema schema =
-          new Schema(
-              Types.NestedField.required(1, "robot", Types.StringType.get()),
-              Types.NestedField.optional(2, "_bucket", Types.IntegerType.get()),
-              Types.NestedField.optional(3, "_offset", Types.LongType.get()));
+      List<Types.NestedField> columns =
+          new ArrayList<>(
+              List.of(
+                  Types.NestedField.required(1, "robot", Types.StringType.get()),
+                  Types.NestedField.optional(2, "_bucket", Types.IntegerType.get()),
+                  Types.NestedField.optional(3, "_offset", Types.LongType.get())));
+      for (int n = 0; n < optionalColumns; n++) {
+        columns.add(Types.NestedField.optional(4 + n, "c" + n, Types.LongType.get()));
+      }
+      Schema schema = new Schema(columns);
       var layout = new StreamLayout(Map.of(0, schema), 0, PartitionSpec.unpartitioned(), 1, 1);
       return completedFuture(new StreamTable(TABLE, layout, "data/", List.of(0L)));
     }
