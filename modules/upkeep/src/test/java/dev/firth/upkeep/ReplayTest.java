@@ -448,6 +448,35 @@ class ReplayTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A joined snapshot has only the time of its last version",
+      withExceptions = AssertionError.class)
+  void anErasureKeepsTheTimesAfterADeletedRowInThinnedHistory() {
+    Engine engine =
+        new Engine(
+            node,
+            "firth.compaction.enabled",
+            "false",
+            "firth.buckets",
+            "1",
+            "firth.recent-snapshots",
+            "2");
+    write(1, () -> 2, 0);
+    write(1, () -> 2, 0);
+    DataFile deleted = node.firstFile(write(1, () -> 3, 0));
+    node.loop.advance(1_000);
+    long startMs = node.loop.wallMs();
+    for (int i = 0; i < 10; i++) {
+      write(2, () -> 1 + next % 2, 0);
+    }
+    node.loop.advance(HOUR_MS);
+    engine.table().newDelete().deleteFile(deleted).commit();
+    erase(1);
+
+    assertThat(follower(16 << 20).recordedTime(0, startMs)).isLessThanOrEqualTo(startMs);
+  }
+
+  @Test
   void aFileThatIsLostAfterAnErasureIsAnError() {
     new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
     write(4, () -> 1 + next % 2, 0);
