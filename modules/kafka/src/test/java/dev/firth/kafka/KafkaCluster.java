@@ -1,5 +1,6 @@
 package dev.firth.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.client.ClientSettings;
@@ -43,6 +44,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
@@ -60,6 +62,7 @@ public final class KafkaCluster implements AutoCloseable {
   private MemoryStore store = new MemoryStore(System::currentTimeMillis);
   private final List<NodeServer> servers = new ArrayList<>();
   private final List<Integer> ports = new ArrayList<>();
+  private final Map<Integer, Loop> loops = new HashMap<>();
   private final @Nullable Tokens tokens;
   private final @Nullable Tls tls;
   private final Addresses addresses;
@@ -67,6 +70,7 @@ public final class KafkaCluster implements AutoCloseable {
   private final SSLContext trust;
   private final HttpClient http;
   private volatile Supplier<CompletableFuture<Void>> afterLogPut = Futures::done;
+  private volatile Predicate<String> hangs = _ -> false;
 
   public KafkaCluster(int nodes) throws Exception {
     this(nodes, null, 1_000);
@@ -113,6 +117,10 @@ public final class KafkaCluster implements AutoCloseable {
 
   public NodeServer server(int node) {
     return servers.get(node);
+  }
+
+  public Loop loop(int node) {
+    return requireNonNull(loops.get(node));
   }
 
   public int kafkaPort(int node) {
@@ -193,6 +201,11 @@ public final class KafkaCluster implements AutoCloseable {
     return stored;
   }
 
+  /** Leaves the gets of these keys unanswered. */
+  public void hangGets(Predicate<String> keys) {
+    hangs = keys;
+  }
+
   /** A copy of the store as it is at one instant. */
   public MemoryStore backUp() {
     MemoryStore copy = new MemoryStore(System::currentTimeMillis);
@@ -252,6 +265,9 @@ public final class KafkaCluster implements AutoCloseable {
             Store.class.getClassLoader(),
             new Class<?>[] {Store.class},
             (_, method, arguments) -> {
+              if (method.getName().equals("get") && hangs.test((String) arguments[0])) {
+                return new CompletableFuture<>();
+              }
               Object answer = method.invoke(own, arguments);
               return method.getName().equals("putIf") && ((String) arguments[0]).startsWith("logs/")
                   ? ((CompletableFuture<?>) answer)
@@ -299,7 +315,8 @@ public final class KafkaCluster implements AutoCloseable {
                 false),
             this::storeFor);
     servers.add(server);
-    server.start(new KafkaListener(address(kafkaPort(node))));
+    server.start(
+        new KafkaListener(address(kafkaPort(node))), services -> loops.put(node, services.loop()));
   }
 
   private static InetSocketAddress address(int port) {

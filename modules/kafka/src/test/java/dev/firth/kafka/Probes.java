@@ -14,14 +14,20 @@ import org.apache.kafka.common.requests.RequestHeader;
 public final class Probes {
   private Probes() {}
 
-  /** Sends one request, and waits for its answer. */
-  public static ApiMessage ask(Socket socket, AbstractRequest request) throws IOException {
+  /** Sends one request, and returns its header. */
+  public static RequestHeader send(Socket socket, AbstractRequest request) throws IOException {
     RequestHeader header = new RequestHeader(request.apiKey(), request.version(), "test", 1);
     ByteBuffer bytes = request.serializeWithHeader(header);
     int length = bytes.remaining();
     socket
         .getOutputStream()
         .write(ByteBuffer.allocate(Integer.BYTES + length).putInt(length).put(bytes).array());
+    return header;
+  }
+
+  /** Sends one request, and waits for its answer. */
+  public static ApiMessage ask(Socket socket, AbstractRequest request) throws IOException {
+    RequestHeader header = send(socket, request);
     DataInputStream in = new DataInputStream(socket.getInputStream());
     ByteBuffer reply = ByteBuffer.wrap(in.readNBytes(in.readInt()));
     return AbstractResponse.parseResponse(reply, header).data();

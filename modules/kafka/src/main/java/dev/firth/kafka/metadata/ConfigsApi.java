@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.kafka.net.Api;
 import dev.firth.kafka.net.RequestLimits;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.server.NodeServices;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.net.Refusals;
@@ -44,6 +45,9 @@ public final class ConfigsApi {
 
   private final NodeServices services;
 
+  /** Shared by all requests, because each lookup takes a connection that the log may need. */
+  private final Gate lookups = new Gate(OwnerLookups.AT_ONCE);
+
   public ConfigsApi(NodeServices services) {
     this.services = services;
   }
@@ -79,7 +83,7 @@ public final class ConfigsApi {
             _ -> {
               TableName table = TableName.parse(resource.resourceName());
               caller.requireAny(table);
-              return services.node().reader().table(table);
+              return lookups.run(1, () -> services.node().reader().table(table));
             })
         .thenApply(_ -> result.setConfigs(configs(resource.configurationKeys())))
         .exceptionally(

@@ -23,6 +23,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -96,6 +97,7 @@ public final class ProduceApi {
   private CompletableFuture<ProduceResponseData> produce(ProduceRequestData request, Call call) {
     RequestLimits.check(request.topicData(), ProduceRequestData.TopicProduceData::partitionData);
     request.topicData().forEach(topic -> RequestLimits.checkName(topic.name()));
+    requireDistinctPartitions(request);
     Map<Partition, PartitionWriter> writers = stateOf(call.session()).writers;
     if (writers.size() > KEPT_PARTITIONS) {
       writers.values().removeIf(PartitionWriter::isIdle);
@@ -110,6 +112,18 @@ public final class ProduceApi {
       }
     }
     return exchange.finish().thenApply(_ -> response);
+  }
+
+  /** Clients send a partition one batch in a request, and could not tell two answers apart. */
+  private static void requireDistinctPartitions(ProduceRequestData request) {
+    Set<Partition> named = new HashSet<>();
+    for (ProduceRequestData.TopicProduceData topic : request.topicData()) {
+      for (PartitionProduceData partition : topic.partitionData()) {
+        if (!named.add(new Partition(topic.name(), partition.index()))) {
+          throw new FirthException(ErrorCode.INVALID, "A Produce may name a partition only once");
+        }
+      }
+    }
   }
 
   /** One request's batches, each of which is taken or refused by itself. */

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -37,6 +38,7 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Framing, order and limits, on a channel without a socket. */
 class ConnectionTest {
@@ -103,6 +105,20 @@ class ConnectionTest {
     channel.writeInbound(metadata(100_000));
     assertThat(channel.isOpen()).isFalse();
     assertThat(calls).hasSize(1);
+  }
+
+  /** The names differ here, because a list of equal ones would keep the thread for minutes. */
+  @Test
+  @ExpectedToFail(
+      value = "Kafka's classes build a request's hash tables before its topics can be counted",
+      withExceptions = AssertionError.class)
+  void aListOfTooManyTopicsIsRefusedWhileItIsParsed() {
+    var create = new CreateTopicsRequestData();
+    for (int i = 0; i < 2 * RequestLimits.MAX_TOPICS; i++) {
+      create.topics().add(new CreateTopicsRequestData.CreatableTopic().setName("test.t" + i));
+    }
+    channel.writeInbound(request(create, 2, 0));
+    assertThat(calls).isEmpty();
   }
 
   @Test
@@ -229,6 +245,7 @@ class ConnectionTest {
     List<Api<?>> served =
         List.of(
             new Api<>(ApiKeys.PRODUCE, 3, 8, ProduceRequestData.class, this::hold),
+            new Api<>(ApiKeys.CREATE_TOPICS, 2, 2, CreateTopicsRequestData.class, this::hold),
             new Api<>(ApiKeys.METADATA, 1, 1, MetadataRequestData.class, this::hold));
     Traffic traffic = new Traffic();
     Apis apis = new Apis(served, new Sasl(new Gate(tokens, true), traffic));
