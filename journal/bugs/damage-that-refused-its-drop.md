@@ -21,6 +21,8 @@ My first version replaced whatever a list showed. Seeds 9 and -30 then replaced 
 **Fix.** The drop need not know. It seals every gap and the end, and the lowest gap last, so that a second try can tell finished work from half. All seals now outlast the log.
 If the record is restored later, an heir takes a seal below the record's position for a missing segment. It used to take that for the log's end.
 
+The recorded load found that I had not tested this. The heir kept the seal in its cache, and looked at that slot for ever, naming nothing. It now forgets the seal.
+
 My first version bounded each gap by itself. Given the lone seal of a retired log, it would have walked down to slot 0, 240 seals at a time. Only the last 240 slots can have gaps that matter.
 
 ## A verdict

@@ -12,6 +12,8 @@
 | Wait for all of the bucket's rows | Every old repeat on a busy bucket would wait for a commit |
 | Wait only for the forgotten ones | Taken. They are nearly always committed already. |
 
+My first version held back every answer about such an ID, also `id_reused`, which says nothing about visibility. Three of 10,000 new seeds then broke the 15 s, each for the loser of a race for one ID: -20002492, -20001739 and -20000328 at deef971b. Only a true retry waits now.
+
 **Cost.** After a takeover, old repeats wait for the dead owner's rows, which takes a second or two. While that table cannot commit, they get no answer but "retry".
 
 **Test.** `OldRepeatsStoriesTest`, for writes of one key and of several, with and without a kill. Each failed without its part of the fix.

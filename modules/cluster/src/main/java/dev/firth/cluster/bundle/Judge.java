@@ -67,6 +67,9 @@ final class Judge {
     } else if (verdict != Repeats.Verdict.RETRY) {
       return new Ruling.Refuse(Repeats.refusal(verdict, write.id(), table.known(), digests));
     }
+    if (seen.values().stream().anyMatch(Promise.Seen::awaitsCommit)) {
+      return Ruling.LATER;
+    }
     List<BucketRows> stored = pieces.stream().filter(p -> seen.containsKey(p.bucket())).toList();
     if (stored.size() == pieces.size()) {
       return new Ruling.Duplicate(acks(write, stored, seen));

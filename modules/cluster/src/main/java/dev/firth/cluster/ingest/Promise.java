@@ -57,9 +57,18 @@ public record Promise(
     }
   }
 
-  /** What one bucket, owned in this epoch, remembers of an ID. */
+  /**
+   * What one bucket, owned in this epoch, remembers of an ID.
+   *
+   * @param awaitsCommit its offset is forgotten, and may not be committed. A retry must then wait,
+   *     as senders take a duplicate without an offset for one that readers see.
+   */
   public record Seen(
-      int bucket, long epoch, List<Digest> digests, Sighting.@Nullable Recent recent) {
+      int bucket,
+      long epoch,
+      List<Digest> digests,
+      Sighting.@Nullable Recent recent,
+      boolean awaitsCommit) {
 
     /** Releases up to 0.3.0 stored a digest of only the bucket's own rows, or none. */
     public boolean coversWholeWrite() {

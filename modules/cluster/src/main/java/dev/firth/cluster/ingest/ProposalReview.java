@@ -122,7 +122,9 @@ final class ProposalReview {
       return false;
     } else if (!(sighting instanceof Sighting.Never)) {
       seen.add(bucket.describe(sighting));
-      return isOver(bucket.beforeAnswering(seen.getLast()));
+      if (seen.getLast().awaitsCommit()) {
+        var _ = table.reload();
+      }
     }
     return true;
   }

@@ -162,9 +162,12 @@ public final class DeadLog {
         .thenCompose(
             _ -> {
               long reached = firstUnread(replayStart);
-              return reached < position
-                  ? keepCopy(reached, DamagedException.missing(Segment.key(incarnation, reached)))
-                  : Futures.done();
+              if (reached >= position) {
+                return Futures.done();
+              }
+              // A drop may have put a seal in the place of the lost segment.
+              slots.remove(reached);
+              return keepCopy(reached, DamagedException.missing(Segment.key(incarnation, reached)));
             })
         .whenComplete((_, error) -> storage.damage().report(null, error))
         .thenCompose(_ -> seal(replayStart, position));

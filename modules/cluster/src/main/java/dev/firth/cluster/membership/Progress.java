@@ -40,7 +40,7 @@ public record Progress(
     decisions = requireNonNullElse(decisions, Decisions.NONE);
   }
 
-  Progress reaching(long slot) {
+  public Progress reaching(long slot) {
     return new Progress(
         Math.max(position, slot),
         replayStart,

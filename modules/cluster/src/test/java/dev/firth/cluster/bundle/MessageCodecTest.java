@@ -51,7 +51,7 @@ final class MessageCodecTest {
 
   @Test
   void soDoesAReply() {
-    var seen = new Promise.Seen(1, 2, List.of(), null);
+    var seen = new Promise.Seen(1, 2, List.of(), null, true);
     Reply reply =
         new Reply(
             Messages.Status.WAITING,
