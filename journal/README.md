@@ -404,6 +404,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [An upgrade made an erasure take rows that had come after it](bugs/erasure-across-the-upgrade.md)
 - [An erasure ended while a malformed rescued row still had the values](bugs/erasure-missed-rescued-rows.md)
 - [After an erasure, Kafka's search by time was far too early](bugs/search-by-time-after-an-erasure.md)
+- [A start by time was refused though its rows were kept](bugs/start-by-time-after-erasure.md)
 
 ## The object store
 
@@ -730,6 +731,10 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [The status page and the age of invisible writes said untrue things](bugs/status-page-untrue.md)
 - [Three faults of tokens that stay open](bugs/what-tokens-still-allow.md)
 - [A writer missed that a restore had lost its writes](bugs/writer-missed-a-restore.md)
+- [Open: new tables go to a hung node whose record is damaged](bugs/new-tables-went-to-a-damaged-node.md)
+- [Many reads of a part's bad rows exhausted a node's heap](bugs/reads-of-bad-rows.md)
+- [A lost segment was not named if it held up a verdict](bugs/segment-behind-a-verdict-was-not-named.md)
+- [Sparse writes to a wide table keep other tables waiting](bugs/sparse-writes-to-wide-tables.md)
 
 ## Followers and Kafka
 
@@ -794,6 +799,9 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Kafka's clients skipped rows or stopped after a restore](bugs/kafka-clients-across-a-restore.md)
 - [Two faults that lie in Kafka's clients](bugs/kafka-faults-in-the-clients.md)
 - [Smaller leads about Kafka's clients](bugs/kafka-leads.md)
+- [Lookups of unknown topics took every connection to the store](bugs/kafka-lookups-fill-the-pool.md)
+- [Produces that repeated a partition exhausted the heap](bugs/kafka-repeated-partitions.md)
+- [A request that repeats one topic's name hangs an I/O thread](bugs/kafka-repeated-topic-name.md)
 
 ## Commands, operations and security
 
@@ -912,3 +920,4 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Every HTTP route on a small node, in a stall](runs/every-http-route-in-a-stall.md)
 - [`fleet-gateways` fills one machine](runs/fleet-gateways-fills-the-machine.md)
 - [Leads on upkeep, engines and erasure](runs/leads-on-upkeep.md)
+- [Second review of the tests that changed for 0.5.0](runs/second-review-of-changed-tests.md)
