@@ -10,6 +10,7 @@ import dev.firth.store.Checksums;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
 import dev.firth.tables.ImportTables.State;
+import dev.firth.tables.head.Keys;
 import dev.firth.wire.BadRow;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -19,10 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/**
- * Keeps the rows that attempts set aside. They lie in the import's kept folder, so they go with an
- * abort or with the table.
- */
+/** Keeps the rows that attempts set aside, until an abort or a purge of the table. */
 final class BadRowLists {
   private static final int MAX_BYTES = 8 << 20;
 
@@ -66,8 +64,11 @@ final class BadRowLists {
     return folder(now.plan(), now.mark().table()) + "%d-%s-%d.json".formatted(part, attempt, count);
   }
 
+  /** Only the plans of releases up to 0.4.0 have it within reach of a search for orphans. */
   static String folder(Plan plan, UUID table) {
-    return plan.keptFolder(table) + "bad-rows/";
+    return plan.safeDefaults()
+        ? Keys.records(table) + "bad-rows/" + plan.nonce() + "/"
+        : plan.keptFolder(table) + "bad-rows/";
   }
 
   CompletableFuture<Void> put(Standing open, int part, Given given) {

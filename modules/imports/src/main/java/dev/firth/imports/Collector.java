@@ -10,9 +10,9 @@ import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.store.Store;
 import dev.firth.store.StoreClock;
-import dev.firth.tables.ImportTables.Mark;
 import dev.firth.tables.ImportTables.State;
 import dev.firth.tables.Membership;
+import dev.firth.tables.head.Waves;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,10 +20,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +46,7 @@ final class Collector {
   private final StoreClock clock;
   private final Records records;
   private final Lifecycle lifecycle;
+  private final Renewals renewals;
   private final Membership owners;
   private final long graceMs;
   private final Gate imports = new Gate(1);
@@ -64,6 +63,7 @@ final class Collector {
       Storage storage,
       Records records,
       Lifecycle lifecycle,
+      Renewals renewals,
       Membership owners,
       long graceMs) {
     this.loop = loop;
@@ -71,6 +71,7 @@ final class Collector {
     this.clock = new StoreClock(loop, storage);
     this.records = records;
     this.lifecycle = lifecycle;
+    this.renewals = renewals;
     this.owners = owners;
     this.graceMs = graceMs;
   }
@@ -150,30 +151,39 @@ final class Collector {
   private CompletableFuture<Void> collect(Standing closed) {
     if (closed.is(State.ABORTED)) {
       UUID table = closed.mark().table();
-      return deleteUnder(closed.plan().folder(table), "", _ -> false)
-          .thenCompose(_ -> deleteUnder(closed.plan().keptFolder(table), "", _ -> false));
+      Plan plan = closed.plan();
+      return Waves.each(
+          List.of(plan.folder(table), plan.keptFolder(table), BadRowLists.folder(plan, table)),
+          1,
+          folder -> deleteUnder(folder, "", _ -> false));
     }
     return records
         .progress(closed.plan())
         .thenCompose(
-            progress -> {
-              boolean proven = Mark.digestOf(progress.won()).equals(closed.mark().manifests());
-              if (!proven && closed.mark().manifests() != null) {
-                LOG.warn(
-                    "Nothing proves that the part records of import {} are those that it committed, so all under {} is kept",
-                    closed.plan().id(),
-                    closed.plan().keptFolder(closed.mark().table()));
-              }
-              return Futures.each(
-                  progress.parts().entrySet(),
-                  part ->
-                      parts.run(
-                          1,
-                          () ->
-                              proven
-                                  ? collectPart(closed, part.getKey(), part.getValue())
-                                  : collectOriginals(closed, part.getKey(), part.getValue())));
-            });
+            progress ->
+                renewals
+                    .proven(closed, progress)
+                    .thenCompose(renewed -> collectParts(closed, progress, renewed)));
+  }
+
+  private CompletableFuture<Void> collectParts(
+      Standing closed, Progress progress, Optional<Map<Integer, String>> proven) {
+    if (proven.isEmpty() && closed.mark().manifests() != null) {
+      LOG.warn(
+          "Nothing proves that the part records of import {} are those that it committed, so all under {} is kept",
+          closed.plan().id(),
+          closed.plan().keptFolder(closed.mark().table()));
+    }
+    return Futures.each(
+        progress.parts().entrySet(),
+        part ->
+            parts.run(
+                1,
+                () ->
+                    proven.isPresent()
+                        ? collectPart(
+                            closed, part.getKey(), part.getValue(), proven.get().get(part.getKey()))
+                        : collectOriginals(closed, part.getKey(), part.getValue())));
   }
 
   /** Where nodes copy the workers' files, no attempt's manifest names the originals. */
@@ -184,21 +194,18 @@ final class Collector {
   }
 
   /** The first look deletes the list of files too. Without it, all that the winner made is left. */
-  private CompletableFuture<Void> collectPart(Standing closed, int part, PartRecord winner) {
-    String folder = closed.folderOf(part, winner);
+  private CompletableFuture<Void> collectPart(
+      Standing closed, int part, PartRecord winner, @Nullable String renewedNonce) {
+    String folder = renewedNonce == null ? closed.folderOf(part, winner) : closed.keptFolder(part);
+    String nonce = renewedNonce == null ? winner.nonce() : renewedNonce;
     String won = folder + PartRecord.copyPrefix(winner.attempt());
-    Function<PartRecord.FileList, Stream<String>> named =
-        list ->
-            list.copies() == null
-                ? list.names().stream().map(won::concat)
-                : list.copies().stream().map(folder::concat);
-    String manifest = PartRecord.manifestKey(folder, winner.nonce());
+    String manifest = PartRecord.manifestKey(folder, nonce);
     return storage
-        .get(PartRecord.fileListKey(folder, winner.nonce()))
+        .get(PartRecord.fileListKey(folder, nonce))
         .thenApply(
             blob ->
                 blob.map(found -> Versioned.parse(found, PartRecord.FileList.class))
-                    .map(list -> named.apply(list).collect(Collectors.toSet()))
+                    .map(list -> Set.copyOf(list.keys(folder, winner.attempt())))
                     .<Predicate<String>>map(keys -> keys::contains)
                     .orElse(key -> key.startsWith(won))
                     .or(manifest::equals))

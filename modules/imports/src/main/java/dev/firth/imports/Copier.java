@@ -3,7 +3,6 @@ package dev.firth.imports;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.firth.imports.Inspector.Checked;
 import dev.firth.imports.footer.Misfit;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
@@ -49,6 +48,9 @@ final class Copier {
   /** A store that has finished no late copy for so long is not working on any. */
   private static final long QUIET_MS = 30_000;
 
+  /** The version of a file that is to be copied. */
+  record Source(String uri, String etag, long bytes) {}
+
   private final Loop loop;
   private final Storage storage;
   private final Gate window = new Gate(LEAST_PLACES);
@@ -61,7 +63,7 @@ final class Copier {
 
   /** The keys of the copies, in the files' order. After a failure, no more are begun. */
   CompletableFuture<List<String>> copy(
-      List<Checked> files, KeptCopies kept, ReportProgress progress) {
+      List<Source> files, KeptCopies kept, ReportProgress progress) {
     Batch batch = new Batch(files, kept, progress);
     batch.queueNext();
     return batch.result;
@@ -71,11 +73,11 @@ final class Copier {
   private final class Batch {
     final CompletableFuture<List<String>> result = new CompletableFuture<>();
     private final List<CompletableFuture<String>> keys = new ArrayList<>();
-    private final List<Checked> files;
+    private final List<Source> files;
     private final KeptCopies kept;
     private final ReportProgress progress;
 
-    Batch(List<Checked> files, KeptCopies kept, ReportProgress progress) {
+    Batch(List<Source> files, KeptCopies kept, ReportProgress progress) {
       this.files = files;
       this.kept = kept;
       this.progress = progress;
@@ -83,8 +85,8 @@ final class Copier {
 
     void queueNext() {
       while (keys.size() < files.size()) {
-        Checked file = files.get(keys.size());
-        Optional<String> made = kept.find(file.file().location(), file.etag());
+        Source file = files.get(keys.size());
+        Optional<String> made = kept.find(file.uri(), file.etag());
         if (made.isEmpty()) {
           Futures.on(
               window.run(places(file), () -> begin(file)),
@@ -98,7 +100,7 @@ final class Copier {
       Futures.pipe(Futures.map(keys, key -> key), result);
     }
 
-    private CompletableFuture<String> begin(Checked file) {
+    private CompletableFuture<String> begin(Source file) {
       if (result.isDone()) {
         return failedFuture(result.exceptionNow());
       }
@@ -110,16 +112,16 @@ final class Copier {
     }
   }
 
-  private long places(Checked file) {
-    long bytes = file.file().fileSizeInBytes();
+  private long places(Source file) {
+    long bytes = file.bytes();
     long least = Math.ceilDiv(window.limit(), MOST_REQUESTS);
     return Math.clamp(Math.ceilDiv(bytes, BYTES_PER_PLACE), least, PLACES_PER_REQUEST)
         * CopyPlan.of(bytes).atOnce();
   }
 
   /** The window doubles or halves with each round of copies. It widens only while it is in use. */
-  private void adapt(Checked file, long tookMs) {
-    long bytes = file.file().fileSizeInBytes();
+  private void adapt(Source file, long tookMs) {
+    long bytes = file.bytes();
     CopyPlan plan = CopyPlan.of(bytes);
     long quickMs = plan.rounds() * (TRIP_MS + plan.partBytes() / QUICK_BYTES_PER_MS);
     long places = places(file);
@@ -128,12 +130,12 @@ final class Copier {
         Math.clamp(window.limit() + step, LEAST_PLACES, MOST_REQUESTS * PLACES_PER_REQUEST));
   }
 
-  private CompletableFuture<String> copy(Checked file, KeptCopies kept, int failed, int throttled) {
-    String uri = file.file().location();
+  private CompletableFuture<String> copy(Source file, KeptCopies kept, int failed, int throttled) {
+    String uri = file.uri();
     String to = kept.newKey(file, loop.nonce());
     long begunMs = loop.nowMs();
     return storage
-        .copy(storage.key(uri).orElseThrow(), file.etag(), file.file().fileSizeInBytes(), to)
+        .copy(storage.key(uri).orElseThrow(), file.etag(), file.bytes(), to)
         .whenComplete(
             (_, error) -> adapt(file, error == null ? loop.nowMs() - begunMs : Long.MAX_VALUE))
         .thenApply(

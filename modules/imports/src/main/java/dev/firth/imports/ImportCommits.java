@@ -38,7 +38,7 @@ final class ImportCommits {
   private record Key(String nonce, Options options) {}
 
   private final ImportTables tables;
-  private final PartCheck check;
+  private final Renewals renewals;
   private final LoadedFiles loaded;
   private final Amendments amendments;
 
@@ -48,10 +48,10 @@ final class ImportCommits {
   /** Commits of inputs in several pages take turns, as each may hold 200 MB of hashes. */
   private final Gate large = new Gate(1);
 
-  ImportCommits(ImportTables tables, PartCheck check, LoadedFiles loaded, Amendments amendments) {
+  ImportCommits(ImportTables tables, Renewals renewals, LoadedFiles loaded, Amendments amendments) {
     this.amendments = amendments;
     this.tables = tables;
-    this.check = check;
+    this.renewals = renewals;
     this.loaded = loaded;
   }
 
@@ -81,9 +81,9 @@ final class ImportCommits {
                   Supplier<CompletableFuture<Target>> work =
                       () ->
                           Futures.both(
-                              check.requireWhole(open, progress),
+                              renewals.youngParts(open, progress),
                               loaded.of(open.plan(), amendment),
-                              (_, files) -> attempt(open, parts, files, options, ATTEMPTS));
+                              (young, files) -> attempt(open, young, files, options, ATTEMPTS));
                   PinnedInputs inputs = amendment.inputsOf(open.plan());
                   return inputs == null || inputs.pages() == null ? work.get() : large.run(1, work);
                 });

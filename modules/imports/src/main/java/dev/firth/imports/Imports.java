@@ -24,8 +24,10 @@ public final class Imports {
   public Imports(Loop loop, Storage storage, Tables tables, Membership owners, long graceMs) {
     Records records = new Records(storage);
     InputPages pages = new InputPages(loop, storage);
-    Lifecycle lifecycle = new Lifecycle(loop, storage, records, pages, tables.imports());
-    Reports reports = new Reports(loop, storage, records, tables.imports());
+    Copier copier = new Copier(loop, storage.at(Priority.IMPORT));
+    Renewals renewals = new Renewals(loop, storage, tables.imports(), copier);
+    Lifecycle lifecycle = new Lifecycle(loop, storage, records, pages, tables.imports(), renewals);
+    Reports reports = new Reports(loop, storage, records, tables.imports(), copier);
     api =
         new ImportsApi(
             loop,
@@ -36,7 +38,8 @@ public final class Imports {
             reports,
             new PlanlessImports(storage, records, tables.imports()));
     collector =
-        new Collector(loop, storage.at(Priority.CLEANUP), records, lifecycle, owners, graceMs);
+        new Collector(
+            loop, storage.at(Priority.CLEANUP), records, lifecycle, renewals, owners, graceMs);
   }
 
   /** Whether a node's refusal says that an ID has a plan, but that it was never opened. */

@@ -42,7 +42,11 @@ final class Inspector {
   private static final int COLUMN_BYTES = 125;
 
   /** A file that fits. */
-  record Checked(DataFile file, boolean byName, String etag) {}
+  record Checked(DataFile file, boolean byName, String etag) {
+    Copier.Source source() {
+      return new Copier.Source(file.location(), etag, file.fileSizeInBytes());
+    }
+  }
 
   private final Loop loop;
   private final Storage storage;

@@ -2,7 +2,6 @@ package dev.firth.imports;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.firth.imports.Inspector.Checked;
 import dev.firth.runtime.Json;
 import dev.firth.store.Listed;
 import java.security.MessageDigest;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.PartitionSpec;
@@ -31,18 +31,33 @@ final class KeptCopies {
   private static final Pattern NAME = Pattern.compile("([0-9a-f]{32})-[0-9a-f]{16}\\.parquet");
 
   private final String prefix;
-  private final Report report;
+  private final Function<String, Map<String, ?>> statedPartitions;
   private final String checks;
   private final Map<String, String> byDigest = new HashMap<>();
 
   /** The {@code listed} objects are those under the prefix. */
   KeptCopies(String prefix, Report report, PartitionSpec spec, List<Listed> listed) {
-    this.prefix = prefix;
-    this.report = report;
-    String rules =
+    this(
+        prefix,
+        report::partition,
         SchemaParser.toJson(spec.schema())
             + PartitionSpecParser.toJson(spec)
-            + report.checksPages();
+            + report.checksPages(),
+        listed);
+  }
+
+  /** For copies of copies, which need no further check. */
+  static KeptCopies renewing(String prefix, List<Listed> listed) {
+    return new KeptCopies(prefix, _ -> Map.of(), "", listed);
+  }
+
+  private KeptCopies(
+      String prefix,
+      Function<String, Map<String, ?>> statedPartitions,
+      String rules,
+      List<Listed> listed) {
+    this.prefix = prefix;
+    this.statedPartitions = statedPartitions;
     this.checks = sha256(rules.getBytes(UTF_8));
     for (Listed object : listed) {
       Matcher name = NAME.matcher(object.key().substring(prefix.length()));
@@ -60,13 +75,13 @@ final class KeptCopies {
   }
 
   /** Each try has a nonce of its own, so one that lands late replaces nothing. */
-  String newKey(Checked file, String nonce) {
-    String digest = digest(file.file().location(), file.etag());
+  String newKey(Copier.Source file, String nonce) {
+    String digest = digest(file.uri(), file.etag());
     return prefix + digest + "-" + nonce + ".parquet";
   }
 
   private String digest(String uri, String etag) {
-    List<Object> all = List.of(checks, uri, etag, new TreeMap<>(report.partition(uri)));
+    List<Object> all = List.of(checks, uri, etag, new TreeMap<>(statedPartitions.apply(uri)));
     return sha256(Json.write(all));
   }
 

@@ -51,10 +51,15 @@ final class Lifecycle {
   private final LoadedFiles loaded;
   private final ImportCommits commits;
 
-  Lifecycle(Loop loop, Storage storage, Records records, InputPages pages, ImportTables tables) {
+  Lifecycle(
+      Loop loop,
+      Storage storage,
+      Records records,
+      InputPages pages,
+      ImportTables tables,
+      Renewals renewals) {
     this.loaded = new LoadedFiles(loop, storage, records, pages, tables);
-    this.commits =
-        new ImportCommits(tables, new PartCheck(storage), loaded, new Amendments(storage, pages));
+    this.commits = new ImportCommits(tables, renewals, loaded, new Amendments(storage, pages));
     this.loop = loop;
     this.records = records;
     this.pages = pages;

@@ -14,8 +14,11 @@ import dev.firth.wire.FirthException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -42,49 +45,79 @@ final class PartCheck {
     this.storage = storage;
   }
 
-  /** Fails with CONFLICT if an object is gone or changed. It costs two listings for each part. */
-  CompletableFuture<Void> requireWhole(Standing open, Progress progress) {
+  /**
+   * Fails with CONFLICT if an object is gone or changed. It costs two listings for each part.
+   * Answers with the parts that would give the table a file which is {@code old}.
+   */
+  CompletableFuture<List<Integer>> requireWhole(
+      Standing open, Progress progress, Predicate<Listed> old) {
+    Set<Integer> found = new TreeSet<>();
     return Futures.each(
-        progress.parts().entrySet().stream().filter(part -> part.getValue().files() > 0).toList(),
-        part ->
-            names.run(
-                Math.clamp(part.getValue().files(), FILES_AT_ONCE / PARTS_AT_ONCE, Store.PAGE),
-                () -> check(open, part.getKey(), part.getValue())));
+            progress.parts().entrySet().stream()
+                .filter(part -> part.getValue().files() > 0)
+                .toList(),
+            entry -> {
+              int part = entry.getKey();
+              PartRecord record = entry.getValue();
+              String kept = open.folderOf(part, record) + PartRecord.copyPrefix(record.attempt());
+              return names
+                  .run(
+                      Math.clamp(record.files(), FILES_AT_ONCE / PARTS_AT_ONCE, Store.PAGE),
+                      () -> requireWhole(open, part, record))
+                  .thenAccept(
+                      listed -> {
+                        if (listed.stream()
+                            .filter(one -> one.key().startsWith(kept))
+                            .anyMatch(old)) {
+                          found.add(part);
+                        }
+                      });
+            })
+        .thenApply(_ -> List.copyOf(found));
   }
 
-  private CompletableFuture<Void> check(Standing open, int part, PartRecord record) {
+  /** Checks one part, and answers with its objects. */
+  CompletableFuture<List<Listed>> requireWhole(Standing open, int part, PartRecord record) {
+    return list(open, part, record)
+        .thenCompose(listed -> check(open, part, record, listed).thenApply(_ -> listed));
+  }
+
+  /** What nodes keep for a part, and what its winning attempt wrote. */
+  CompletableFuture<List<Listed>> list(Standing open, int part, PartRecord record) {
+    String won = open.partFolder(part) + record.attempt() + "/";
+    return storage
+        .list(open.folderOf(part, record))
+        .thenCombine(
+            record.isCopied() ? storage.list(won) : completedFuture(List.<Listed>of()),
+            (kept, written) -> Stream.concat(kept.stream(), written.stream()).toList());
+  }
+
+  private CompletableFuture<Void> check(
+      Standing open, int part, PartRecord record, List<Listed> listed) {
     String folder = open.folderOf(part, record);
     String won = open.partFolder(part) + record.attempt() + "/";
     String listKey = PartRecord.fileListKey(folder, record.nonce());
     Refusal refusal = new Refusal(open.plan().id(), part, storage);
-    return storage
-        .list(folder)
-        .thenCombine(
-            record.isCopied() ? storage.list(won) : completedFuture(List.<Listed>of()),
-            (kept, written) -> Stream.concat(kept.stream(), written.stream()).toList())
-        .thenCompose(
-            listed -> {
-              Map<String, String> etags = listed.stream().collect(toMap(Listed::key, Listed::etag));
-              String manifest = PartRecord.manifestKey(folder, record.nonce());
-              if (!etags.containsKey(manifest)) {
-                throw refusal.gone(manifest);
-              }
-              // Mostly the folders hold just what was reported and copied, and nothing is read.
-              Map<String, String> found =
-                  listed.stream()
-                      .filter(file -> file.key().startsWith(won))
-                      .collect(toMap(file -> storage.uri(file.key()), Listed::etag));
-              String copied = folder + PartRecord.copyPrefix(record.attempt());
-              List<String> copies =
-                  etags.keySet().stream()
-                      .filter(key -> key.startsWith(copied))
-                      .map(key -> key.substring(folder.length()))
-                      .toList();
-              return PartRecord.digestOfEtags(found).equals(record.etags())
-                      && Report.digest(copies).equals(record.copies())
-                  ? Futures.done()
-                  : checkEach(won, folder, listKey, etags, refusal);
-            });
+    Map<String, String> etags = listed.stream().collect(toMap(Listed::key, Listed::etag));
+    String manifest = PartRecord.manifestKey(folder, record.nonce());
+    if (!etags.containsKey(manifest)) {
+      throw refusal.gone(manifest);
+    }
+    // Mostly the folders hold just what was reported and copied, and nothing is read.
+    Map<String, String> found =
+        listed.stream()
+            .filter(file -> file.key().startsWith(won))
+            .collect(toMap(file -> storage.uri(file.key()), Listed::etag));
+    String copied = folder + PartRecord.copyPrefix(record.attempt());
+    List<String> copies =
+        etags.keySet().stream()
+            .filter(key -> key.startsWith(copied))
+            .map(key -> key.substring(folder.length()))
+            .toList();
+    return PartRecord.digestOfEtags(found).equals(record.etags())
+            && Report.digest(copies).equals(record.copies())
+        ? Futures.done()
+        : checkEach(won, folder, listKey, etags, refusal);
   }
 
   private CompletableFuture<Void> checkEach(
@@ -156,7 +189,7 @@ final class PartCheck {
     return etag.replace("\"", "");
   }
 
-  private record Refusal(String id, int part, Storage storage) {
+  record Refusal(String id, int part, Storage storage) {
     FirthException gone(String key) {
       return of(key, "is no longer on the store");
     }

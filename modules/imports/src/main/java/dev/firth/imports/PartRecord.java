@@ -43,7 +43,14 @@ record PartRecord(
    */
   record FileList(
       int format, List<String> names, @Nullable List<String> etags, @Nullable List<String> copies)
-      implements Versioned {}
+      implements Versioned {
+    /** The keys that the manifest names, given the folder in which this list lies. */
+    List<String> keys(String folder, String attempt) {
+      return copies == null
+          ? names.stream().map((folder + copyPrefix(attempt))::concat).toList()
+          : copies.stream().map(folder::concat).toList();
+    }
+  }
 
   /** The ETags are given by the files' URIs. */
   static String digestOfEtags(Map<String, String> etags) {

@@ -73,13 +73,13 @@ final class Reports {
 
   private int filesInHand;
 
-  Reports(Loop loop, Storage storage, Records records, ImportTables tables) {
+  Reports(Loop loop, Storage storage, Records records, ImportTables tables, Copier copier) {
     this.loop = loop;
     this.storage = storage;
     this.records = records;
     this.tables = tables;
     Storage paced = storage.at(Priority.IMPORT);
-    this.copier = new Copier(loop, paced);
+    this.copier = copier;
     long heapBytes = loop.heap().heapBytes();
     this.ofFooters = new Inspector(loop, paced, heapBytes);
     this.ofPages = new Inspector(loop, paced, heapBytes);
@@ -233,14 +233,13 @@ final class Reports {
             files -> {
               List<Checked> reported =
                   table.schemaId() == current.schemaId() ? files : withIds(files);
+              List<Copier.Source> sources = filled(reported).stream().map(Checked::source).toList();
               if (!key.whole()) {
-                return copier
-                    .copy(filled(reported), kept, progress)
-                    .thenApply(_ -> Optional.empty());
+                return copier.copy(sources, kept, progress).thenApply(_ -> Optional.empty());
               }
               report.checkRows(rows(reported));
               return copier
-                  .copy(filled(reported), kept, progress)
+                  .copy(sources, kept, progress)
                   .thenCompose(keys -> keep(open, part, table, report, reported, keys))
                   .thenCompose(record -> records.createPart(open.plan(), part, record))
                   .thenApply(Optional::of);

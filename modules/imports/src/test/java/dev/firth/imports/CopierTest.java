@@ -2,7 +2,6 @@ package dev.firth.imports;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.firth.imports.Inspector.Checked;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.store.MemoryStore;
 import dev.firth.store.Storage;
@@ -13,8 +12,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.junit.jupiter.api.Test;
 
@@ -95,15 +92,9 @@ class CopierTest {
     String key = "written/" + part + ".parquet";
     store.put(key, Unpooled.wrappedBuffer(new byte[1])).join();
     String etag = store.get(key).join().orElseThrow().etag();
-    DataFile file =
-        DataFiles.builder(PartitionSpec.unpartitioned())
-            .withPath(store.root() + key)
-            .withFileSizeInBytes(bytes)
-            .withRecordCount(1)
-            .build();
     Report report = new Report("a", List.of(), Map.of(), null, null, null);
     return copier.copy(
-        Collections.nCopies(count, new Checked(file, false, etag)),
+        Collections.nCopies(count, new Copier.Source(store.root() + key, etag, bytes)),
         new KeptCopies(part + "/", report, PartitionSpec.unpartitioned(), List.of()),
         new ReportProgress());
   }

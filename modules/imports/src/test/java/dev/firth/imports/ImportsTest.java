@@ -189,14 +189,17 @@ class ImportsTest {
     loop.advance(3 * DAY_MS);
     assertThat(dataFiles()).containsAll(loser.files()).containsAll(written.files());
 
-    List<String> copies = dataFiles().stream().filter(uri -> uri.contains("/_imported/")).toList();
-    assertThat(copies).hasSize(2).allMatch(uri -> uri.contains(winner.attempt()));
-    put(copies.getFirst().replaceFirst("\\w{16}\\.parquet$", "0123456789abcdef.parquet"));
+    List<String> kept = dataFiles().stream().filter(uri -> uri.contains("/_imported/")).toList();
+    assertThat(kept).hasSize(2).allMatch(uri -> uri.contains(winner.attempt()));
+    put(kept.getFirst().replaceFirst("\\w{16}\\.parquet$", "0123456789abcdef.parquet"));
 
     work("night", 1, 0);
+    List<String> before = dataFiles();
     a.ask("POST night/commit");
     loop.advance(GRACE_MS - 60_000);
-    assertThat(dataFiles()).hasSize(8);
+    assertThat(dataFiles()).hasSize(10).containsAll(before);
+    List<String> copies = dataFiles().stream().filter(uri -> !before.contains(uri)).toList();
+    assertThat(copies).as("the commit's copies of the old files").hasSize(2);
     loop.advance(GRACE_MS);
     assertThat(dataFiles()).isEqualTo(copies);
 

@@ -106,7 +106,7 @@ final class Jobs {
         .toList();
   }
 
-  private String key(String uri) {
+  String key(String uri) {
     return uri.substring(store.root().length());
   }
 }

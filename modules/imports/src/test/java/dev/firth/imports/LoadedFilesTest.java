@@ -3,7 +3,6 @@ package dev.firth.imports;
 import static dev.firth.imports.Jobs.json;
 import static dev.firth.imports.Jobs.refused;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table remembers the files that it has loaded, and a commit does not add one again unasked. */
 class LoadedFilesTest {
@@ -195,20 +193,6 @@ class LoadedFilesTest {
     refused(() -> node.ask("POST moved/commit"), "by another path");
     jobs.load("twin", inputs.formatted("day=3", "shared_aliases"), "wed");
     assertThat(jobs.rows()).isEqualTo(2);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Workers' files lie in the table's folder, and no version names them yet",
-      withExceptions = AssertionError.class)
-  void anOpenImportOutlastsASearchForOrphansByAListOfFiles() {
-    jobs.create("");
-    jobs.prepare("monday", "", "mon");
-
-    jobs.store.delete(jobs.keys("tables/.*parquet")).join();
-
-    assertThatCode(() -> node.ask("POST monday/commit")).doesNotThrowAnyException();
-    assertThat(jobs.keys(".*parquet")).isNotEmpty();
   }
 
   @Test

@@ -6,8 +6,10 @@ import static dev.firth.node.SampleStore.WIDENED;
 import static dev.firth.node.SampleStore.WRITES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
+import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
@@ -41,6 +43,30 @@ final class EarlierStoresTest {
   @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
   void aNodeFindsEverythingThatAReleaseStored(String release) throws IOException {
     findEverything(StoreDump.read(Path.of("src/test/resources/stores", release + ".jsonl")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+  void anOldImportOfAReleaseCommitsNoFileThatASearchForOrphansMayHavePicked(String release)
+      throws IOException {
+    StoreDump dump = StoreDump.read(Path.of("src/test/resources/stores", release + ".jsonl"));
+    ManualLoop loop = new ManualLoop(2, dump.lastModifiedMs() + 4 * 24 * 3_600_000);
+    var store = dump.restore(loop::wallMs);
+    byte[] plan = store.get("imports/plans/open").join().orElseThrow().bytes();
+    String folder = "/" + Json.read(plan, JsonNode.class).path("nonce").asText() + "/";
+    List<String> orphans =
+        store.list("tables/", "").join().stream()
+            .map(Listed::key)
+            .filter(key -> key.contains(folder))
+            .toList();
+    assertThat(orphans).anyMatch(key -> key.endsWith(".parquet"));
+    LoneNode node = new LoneNode("upgraded", loop, store);
+
+    finishImport(node);
+    store.delete(orphans).join();
+    loop.advance(10 * LoneNode.GRACE_MS);
+
+    assertThat(numbers(current(node.load("history")))).containsExactlyInAnyOrder(100L, 101L, 102L);
   }
 
   /**

@@ -82,6 +82,13 @@ public interface ImportTables {
       Definition table, String key, long snapshotId, List<DataFile> files, boolean byName);
 
   /**
+   * Writes a part's manifest again under a new key, or answers with nothing if it is gone.
+   *
+   * @param moved the new keys of some of its files, by their old ones
+   */
+  CompletableFuture<Optional<Part>> copyManifest(Part part, String key, Map<String, String> moved);
+
+  /**
    * A manifest that waits for its commit, and the size of its files. It can be stored as JSON.
    *
    * @param layout lets a commit read one header for all the manifests that are alike. Null in the

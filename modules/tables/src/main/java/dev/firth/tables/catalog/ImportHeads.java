@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.store.DamagedException;
+import dev.firth.store.Storage;
 import dev.firth.tables.Definition;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.commit.Change;
@@ -15,6 +16,7 @@ import dev.firth.tables.commit.Lifecycle;
 import dev.firth.tables.commit.Overwrite;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.manifest.Entries;
+import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.ManifestBuilder;
 import dev.firth.tables.manifest.ManifestLayout;
 import dev.firth.wire.TableName;
@@ -26,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
@@ -136,12 +139,68 @@ public final class ImportHeads implements ImportTables {
             () -> new ManifestBuilder(spec, snapshotId).add(Entries.of(spec, files)).build(uri))
         .thenCompose(
             built ->
-                context
-                    .storage()
-                    .put(key, built.file())
-                    .thenCompose(
-                        _ -> context.loop().compute(() -> ManifestLayout.Ref.of(built.file())))
+                putManifest(key, built)
                     .thenApply(layout -> new Part(built.manifest(), bytes, byName, layout)));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Part>> copyManifest(
+      Part part, String key, Map<String, String> moved) {
+    String from = context.storage().key(part.manifest().uri()).orElseThrow();
+    return manifestReads.run(
+        2 * part.manifest().length(),
+        () ->
+            context
+                .storage()
+                .get(from)
+                .thenCompose(
+                    found ->
+                        found.isEmpty()
+                            ? CompletableFuture.completedFuture(Optional.empty())
+                            : context
+                                .loop()
+                                .background(
+                                    () -> withFilesMoved(part, found.get().bytes(), key, moved))
+                                .thenCompose(
+                                    built ->
+                                        putManifest(key, built)
+                                            .thenApply(
+                                                layout ->
+                                                    Optional.of(
+                                                        new Part(
+                                                            built.manifest(),
+                                                            part.bytes(),
+                                                            part.byName(),
+                                                            part.ofEarlierRelease()
+                                                                ? null
+                                                                : layout))))));
+  }
+
+  /** The copy has the schema and spec that the files were checked against. */
+  private ManifestBuilder.Built withFilesMoved(
+      Part part, byte[] manifest, String key, Map<String, String> moved) {
+    Storage storage = context.storage();
+    PartitionSpec spec = ManifestLayout.of(manifest).spec();
+    ManifestBuilder copy = new ManifestBuilder(spec, part.manifest().snapshotId());
+    DataFiles.Builder files = DataFiles.builder(spec);
+    EntryFormat.read(
+        manifest,
+        part.manifest(),
+        spec,
+        entry -> {
+          String from = storage.key(entry.file().location()).orElseThrow();
+          String to = storage.uri(moved.getOrDefault(from, from));
+          copy.add(Entries.of(spec, List.of(files.copy(entry.file()).withPath(to).build())));
+        });
+    return copy.build(storage.uri(key));
+  }
+
+  private CompletableFuture<ManifestLayout.Ref> putManifest(
+      String key, ManifestBuilder.Built built) {
+    return context
+        .storage()
+        .put(key, built.file())
+        .thenCompose(_ -> context.loop().compute(() -> ManifestLayout.Ref.of(built.file())));
   }
 
   /** Each schema and spec that any of the parts was checked against. Mostly there is one. */
