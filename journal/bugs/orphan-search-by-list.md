@@ -27,7 +27,10 @@ These had the same fault, and now lie under `records/<uuid>/` too (`RecordFolder
 
 The operator's test of missing objects looked for these records under `tables/`, and would now lose nothing. A copy of it looks under `records/`.
 
-## An open import's files stay exposed
+## Lists of bad rows
 
-They become the table's data files, and engines, purges, erasures and users' policies on the store all expect those in its folder. To copy them there at the commit would double an import's writes, so we did not try it.
-A commit lists every part's objects first, and is refused if one is gone (`CommitChecksTest`). A loss therefore needs an import that is open for longer than the search's age limit, three days by default, and that commits between the search's plan and its deletes. Iceberg's own writers have the same limit.
+No version names the rows that an import set aside, so the search deleted them too, and `firth import bad-rows` then reported damage. New plans keep them under `records/<uuid>/`. Those of earlier releases stay where they are.
+
+**Test:** `OrphanSearchTest.theRowsThatWereSetAsideOutlastTheSearch`, which fails without the fix.
+
+An open import's files have [an entry of their own](import-commit-during-orphan-search.md).
