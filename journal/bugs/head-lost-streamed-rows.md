@@ -30,4 +30,4 @@ Loads now wait for the mark, so only a version that nobody has loaded is exposed
 
 Two of `CommitTest`'s limits broke. A rescue waited for 5 trips in place of 3, and with many owners a commit took 1,048 ms against a limit of 1,000. The 10 s and the 15 s rest on those limits, so the change was taken out.
 
-A fix is possible, and was not tried: answer the flush at once, and let only the log's replay start wait for the mark.
+The [fix](unmarked-version-left-the-log.md) was to answer the flush at once, and let only the log wait for the mark.

@@ -22,4 +22,4 @@ While the store refuses puts of the mark, a load of a version that it has not re
 
 **Test:** `UnmarkedVersionTest`.
 
-**Still open.** A version that no reader has loaded can be lost unnoticed in the same way. The story in `MarkStoriesTest` watches the store itself and makes no load, so it still fails as expected. At first it was wrongly taken for a test of this fix.
+**Left, and [fixed later](unmarked-version-left-the-log.md).** A version that no reader had loaded could be lost unnoticed in the same way. The story in `MarkStoriesTest` watched the store itself and made no load, so it still failed as expected. At first it was wrongly taken for a test of this fix.

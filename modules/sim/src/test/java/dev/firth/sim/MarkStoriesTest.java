@@ -14,17 +14,18 @@ import static dev.firth.sim.Story.FOREVER;
 import static dev.firth.sim.Story.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.runtime.Futures;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Request;
 import dev.firth.store.Marks;
 import dev.firth.tables.Owners;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record is lost or goes back at a time when only its mark can show that. */
 class MarkStoriesTest {
@@ -42,24 +43,83 @@ class MarkStoriesTest {
     assertThat(aNewNodeServesTheHead(story)).isFalse();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The mark follows its version, and a load reads no other evidence",
-      withExceptions = AssertionError.class)
-  void aHeadThatLostOnlyStreamedRowsIsNotServedThoughTheirCommitterDiedJustAfter() {
-    Story story = new Story(1, 1, 600_000);
-    Stream stream = story.stream(0);
-    story.until(story.write(stream)::visible);
+  @Stories
+  void rowsOfAnUnmarkedVersionOutlastTheTrimmingOfTheirLog(long seed) {
+    Story story = new Story(seed, 1, 600_000);
+    story.until(story.write(story.stream(0))::visible);
+    story.stopReaders();
     story.world.run(3_000);
     Runnable goBack = store(story).backUp(HEAD);
-    story.faults.hold(put -> put.writes() && put.key().startsWith(Marks.PREFIX), FOREVER);
-    story.until(story.write(stream)::visible);
+    story.faults.hold(MarkStoriesTest::raisesTheMark, FOREVER);
+    story.until(story.write(story.stream(0))::visible);
+    List<Long> offsets = story.head().table().progress().offsets();
+    story.world.run(A_WHILE_MS);
+    story.rig.running().forEach(Host::crash);
+    story.world.run(1_000);
+
+    goBack.run();
+    story.rig.checks().storeIsGone();
+    startAll(story);
+    story.world.run(10_000);
+
+    assertThat(story.head().table().progress().offsets()).isEqualTo(offsets);
+    assertThat(damage(story)).isEmpty();
+  }
+
+  @Stories
+  void aDrainedNodeKeepsItsLogUntilTheMarkIsRaised(long seed) {
+    Story story = new Story(seed, 1, 600_000);
     story.stopReaders();
+    story.faults.hold(MarkStoriesTest::raisesTheMark, FOREVER);
+    story.write(story.stream(0));
+    String drained = story.incarnation(0);
+
+    story.owner(0).drain();
+    story.world.run(8_000);
+
+    assertThat(story.record(drained).state()).isEqualTo(NodeRecord.State.LIVE);
+    story.faults.heal();
+    story.until(() -> story.record(drained).state() == NodeRecord.State.RETIRED);
+  }
+
+  @Stories
+  void anHeirRaisesTheMarkOfACommitterThatDiedJustAfterItsVersion(long seed) {
+    Story story = new Story(seed, 1, 600_000);
+    story.until(story.write(story.stream(0))::visible);
+    story.stopReaders();
+    story.world.run(3_000);
+    Runnable goBack = store(story).backUp(HEAD);
+    Host committer = story.committer();
+    story.faults.hold(put -> put.from() == committer && raisesTheMark(put), FOREVER);
+    story.until(story.write(story.stream(0))::visible);
+    committer.crash();
+    story.world.run(A_WHILE_MS);
     story.rig.running().forEach(Host::crash);
     story.world.run(1_000);
     goBack.run();
 
     assertThat(aNewNodeServesTheHead(story)).as("the old head is served").isFalse();
+  }
+
+  @Stories
+  void aMarkThatCannotBeRaisedKeepsNoOtherTablesSegments(long seed) {
+    Story story = new Story(seed, 1, 600_000);
+    Stream other = Damages.besideOnOneNode(story);
+    story.stopReaders();
+    story.faults.hold(MarkStoriesTest::raisesTheMark, FOREVER);
+    Write unmarked = story.write(story.stream(0));
+    String kept = Damages.lastSegmentWith(story, unmarked);
+    String later = Damages.lastSegmentWith(story, story.write(other));
+
+    story.writeFor(other, A_WHILE_MS);
+
+    assertThat(store(story).keysUnder("logs/")).contains(kept).doesNotContain(later);
+    story.faults.heal();
+    story.until(() -> store(story).peek(kept) == null);
+  }
+
+  private static boolean raisesTheMark(Request request) {
+    return request.writes() && request.key().equals(Marks.PREFIX + HEAD);
   }
 
   @Stories

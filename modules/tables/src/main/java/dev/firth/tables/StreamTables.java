@@ -63,6 +63,12 @@ public interface StreamTables {
       TableRef table, List<Flush> flushes, String incarnation, BucketLogs.Ends ends);
 
   /**
+   * Completes once the head's mark has reached every head that this node has seen. Until then, the
+   * store could lose such a head unnoticed, so a log must keep the rows that it has committed.
+   */
+  CompletableFuture<Void> marked(TableRef table);
+
+  /**
    * Gives a table that is being doubled this many buckets. Every old bucket must be closed, and
    * every new one have its record. Can be repeated.
    */

@@ -101,8 +101,12 @@ public final class Checkpointer {
     Map<TableRef, List<Long>> kept = kept();
     return ingest.tables().stream()
         .filter(table -> !kept.containsKey(table.known().ref()))
-        .mapToLong(table -> table.flusher().firstNeededSlot())
+        .mapToLong(table -> firstNeededSlot(table.flusher()))
         .reduce(idsSafeBelowSlot, Math::min);
+  }
+
+  private static long firstNeededSlot(TableFlusher flusher) {
+    return Math.min(flusher.unmarked().firstSlot(), flusher.firstNeededSlot());
   }
 
   private Map<TableRef, List<Long>> kept() {
@@ -121,8 +125,9 @@ public final class Checkpointer {
       TableFlusher flusher = table.flusher();
       TableRef ref = table.known().ref();
       if (flusher.oldestInvisibleMs() > FlowLimits.LATE_MS
+          || flusher.unmarked().ageMs() > FlowLimits.LATE_MS
           || overdue.containsKey(ref)
-          || (kept().containsKey(ref) && flusher.firstNeededSlot() < idsSafeBelowSlot)) {
+          || (kept().containsKey(ref) && firstNeededSlot(flusher) < idsSafeBelowSlot)) {
         slots.put(ref, table.neededSlots(overdue.getOrDefault(ref, List.of())));
       }
     }

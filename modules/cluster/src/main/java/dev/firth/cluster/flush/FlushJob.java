@@ -40,4 +40,8 @@ final class FlushJob {
     this.sinceMs = sinceMs;
     this.oldestAckWallMs = oldestAckWallMs;
   }
+
+  List<Long> slots() {
+    return parts.stream().map(part -> part.id().slot()).distinct().toList();
+  }
 }

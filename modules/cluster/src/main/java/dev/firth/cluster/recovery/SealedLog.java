@@ -173,7 +173,9 @@ final class SealedLog {
   private void start(TableRecovery table) {
     phases.put(table.ref(), Phase.RUNNING);
     Futures.on(
-        recoverInTurn(table).whenComplete((_, _) -> queue.ended(table.ref())),
+        recoverInTurn(table)
+            .whenComplete((_, _) -> queue.ended(table.ref()))
+            .thenCompose(_ -> context.streams().marked(table.ref())),
         _ -> {
           others.recoveredHere(table.ref());
           phases.put(table.ref(), Phase.DONE);

@@ -132,6 +132,11 @@ public final class Streams implements StreamTables {
   }
 
   @Override
+  public CompletableFuture<Void> marked(TableRef table) {
+    return heads.markSeen(table.name());
+  }
+
+  @Override
   public CompletableFuture<Offsets> offsets(Offsets earlier) {
     return heads.listing().offsets(earlier);
   }
