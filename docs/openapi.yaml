@@ -648,7 +648,7 @@ paths:
 
   /api/access/revocations/{kind}/{name}:
     parameters:
-      - { name: kind, in: path, required: true, schema: { enum: [id, key, subject] } }
+      - { name: kind, in: path, required: true, schema: { enum: [id, key, subject, hold] } }
       - { name: name, in: path, required: true, schema: { type: string, maxLength: 256 } }
     put:
       operationId: revoke
@@ -663,6 +663,7 @@ paths:
       responses: *access
     delete:
       operationId: undoRevocation
+      summary: Removes a revocation or, as `hold/restore`, lets clients into a restored cluster
       responses: *access
 
   /api/access/rates/{kind}/{name}:

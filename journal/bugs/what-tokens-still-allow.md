@@ -1,4 +1,4 @@
-# Three faults of tokens that stay open
+# Faults of tokens that stay open
 
 **Found by** reading, before 0.4.0. No fix was built for any.
 
@@ -16,12 +16,8 @@ So plain floods kept the 15 s. A sender with an old backlog can break it: a buck
 
 A default rate is no fix, as one that stops a robot would also stop a gateway. A fix must divide a bucket's room among senders. Asks do not name theirs, and oldest first is what gives all writers the shortest wait after a handoff, so that needs new frames and new runs of the failover loads.
 
-## A restore undoes later revocations
-
-A restore stops every node and replaces the whole store, so nothing is left that has heard of the revocation. The cluster is byte for byte one in which it was never made. `SharedRulesTest.aRestoreUndoesNoLaterRevocation` is expected to fail.
-
-A node that is cut off from the store still learns of revocations from its peers. One that reaches neither cannot, but it cannot acknowledge a write either.
-
 ## The upgrade to 0.4.0 widened `read`
 
-That scope began to give streamed rows. Tokens of 0.3.0 have no ID, but neither need those that users have signed since, as the manual of 0.4.0 allows. The same claims must therefore give rows, and a node cannot tell which release they were meant for. It ends as the old tokens expire, and is a step of that upgrade. It has no test.
+That scope began to give streamed rows. Tokens of 0.3.0 have no ID, but neither need those that users have signed since, as the manual of 0.4.0 allows. The same claims must therefore give rows, and a node cannot tell which release they were meant for. It ends as the old tokens expire, and is a step of that upgrade. `TokensTest.anUpgradeDoesNotWidenAReadToken` signs those claims, and is expected to fail.
+
+Refusing rows to tokens without an ID would stop every follower whose issuer copied the manual's example, for the sake of operators who skipped that step.

@@ -3,17 +3,21 @@ package dev.firth.cli;
 import dev.firth.cluster.follow.Restores;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import dev.firth.server.auth.Policy;
+import dev.firth.server.auth.SharedRules;
 import dev.firth.server.net.Threads;
 import dev.firth.store.Storage;
 import dev.firth.store.s3.S3Store;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** {@code firth mark-restored}. */
 @Command(
     name = "mark-restored",
-    description = "Records that a backup was restored, so that consumers and followers notice.",
+    description =
+        "Records that a backup was restored, so that consumers notice and no revoked token gets in.",
     footer = {
       "",
       "Run it after the copy, and before any node starts. Example:",
@@ -28,9 +32,16 @@ final class MarkRestoredCommand implements Callable<Integer> {
     try (Threads threads = new Threads();
         S3Store store = new S3Store(prefix.settings(), threads.store())) {
       Loop loop = threads.protocol();
-      Futures.enter(loop, () -> Restores.add(loop, new Storage(loop, store))).join();
+      Futures.enter(loop, () -> mark(loop, new Storage(loop, store))).join();
     }
     System.out.println("Marked " + prefix.location + " as restored. Start the nodes now.");
+    System.out.println(
+        "Nodes that use tokens will admit no clients at first. " + Policy.AFTER_RESTORE);
     return 0;
+  }
+
+  private static CompletableFuture<Void> mark(Loop loop, Storage storage) {
+    return Restores.add(loop, storage)
+        .thenCompose(_ -> SharedRules.holdAfterRestore(loop, storage));
   }
 }

@@ -32,7 +32,8 @@ import picocli.CommandLine.Parameters;
       "Examples:",
       "  firth revoke key robot-17",
       "  firth revoke key robot-17 --issued-before 2027-01-08T12:00:00Z",
-      "  firth revoke token eyJhbGciOi..."
+      "  firth revoke token eyJhbGciOi...",
+      "  firth revoke hold restore --undo"
     })
 final class RevokeCommand implements Callable<Integer> {
   /** What names the tokens. */
@@ -40,14 +41,16 @@ final class RevokeCommand implements Callable<Integer> {
     KEY,
     SUBJECT,
     ID,
-    TOKEN
+    TOKEN,
+    HOLD
   }
 
   @Parameters(
       index = "0",
       arity = "0..1",
       paramLabel = "KIND",
-      description = "key, subject, id or token.")
+      description =
+          "key, subject, id or token. A hold, which follows a restore, can only be undone.")
   @Nullable By kind;
 
   @Parameters(

@@ -118,6 +118,10 @@ final class Sasl {
           .setSessionLifetimeMs(
               caller.expiresAtMs() == Caller.NEVER ? 0 : Math.min(leftMs, Integer.MAX_VALUE));
     } catch (FirthException e) {
+      if (e.code().retry()) {
+        // Clients retry when the connection closes, but give up on a refused token.
+        throw e;
+      }
       traffic.refused(call.session(), e);
       return refusal(Errors.SASL_AUTHENTICATION_FAILED, e.getMessage());
     }

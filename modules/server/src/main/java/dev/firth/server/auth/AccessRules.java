@@ -19,12 +19,19 @@ public record AccessRules(
   /** As the name of a rate, it stands for each key or namespace that has no rate of its own. */
   static final String EACH = "*";
 
+  /**
+   * The revocation that stands in for those which a restore has lost. It keeps out every client but
+   * the cluster's admins whose tokens are later.
+   */
+  static final Selector RESTORE_HOLD = new Selector(Kind.HOLD, "restore");
+
   /** What a rule's name is. */
   public enum Kind {
     ID,
     KEY,
     SUBJECT,
-    NAMESPACE;
+    NAMESPACE,
+    HOLD;
 
     @JsonValue
     public String text() {
@@ -76,8 +83,18 @@ public record AccessRules(
 
   /** These rules with a revocation. It never makes a revoked token good again. */
   public AccessRules withRevocation(Revocation rule) {
-    require(rule.kind() != Kind.NAMESPACE, "Tokens are revoked by id, key or subject");
+    require(
+        rule.kind() != Kind.NAMESPACE && rule.kind() != Kind.HOLD,
+        "Tokens are revoked by id, key or subject");
     requireName(rule.name());
+    return widenedBy(rule);
+  }
+
+  AccessRules restoredAt(long wallMs) {
+    return widenedBy(new Revocation(RESTORE_HOLD.kind(), RESTORE_HOLD.name(), wallMs, null));
+  }
+
+  private AccessRules widenedBy(Revocation rule) {
     List<Revocation> others = withoutRevocation(rule.selector()).revocations;
     Revocation widest =
         revocations.stream()

@@ -47,6 +47,7 @@ public final class Gate {
       caller = caller.isNode() ? caller : verified.remember(authorization, caller);
     }
     caller.requireValid();
+    policy.requireNotHeld(caller);
     return caller;
   }
 

@@ -1,14 +1,29 @@
 package dev.firth.server.auth;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.auth.AccessRules.Kind;
 import dev.firth.server.auth.AccessRules.Revocation;
 import dev.firth.server.auth.AccessRules.Selector;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The keys and {@link AccessRules} that are in force on this node. Safe for any thread. */
 public final class Policy {
+  /** How an admin ends a restore's hold. */
+  public static final String AFTER_RESTORE =
+      "With a new admin token, revoke again what was revoked after the backup, and then run: firth revoke hold restore --undo";
+
+  private static final String HELD =
+      "The cluster was restored from a backup, and admits no clients yet. " + AFTER_RESTORE;
+  private static final Logger LOG = LoggerFactory.getLogger(Policy.class);
+
   private final Tokens tokens;
   private final RateLimiter rates = new RateLimiter(System::nanoTime);
   private volatile Map<Selector, Revocation> revocations = Map.of();
@@ -21,6 +36,9 @@ public final class Policy {
     Map<Selector, Revocation> indexed = new HashMap<>();
     rules.revocations().forEach(rule -> indexed.put(rule.selector(), rule));
     revocations = indexed;
+    if (indexed.containsKey(AccessRules.RESTORE_HOLD)) {
+      LOG.warn(HELD);
+    }
     rates.enforce(rules.rates());
   }
 
@@ -43,6 +61,22 @@ public final class Policy {
                 || revokes(Kind.KEY, key, token)
                 || revokes(Kind.SUBJECT, token.subject(), token));
     return revoked ? "The token has been revoked" : null;
+  }
+
+  /**
+   * Turns a client away while a restore's hold lasts. Since a hold begins while no node runs, open
+   * connections need no such check. Clients are told to retry, so that they wait as in an outage.
+   */
+  void requireNotHeld(Caller caller) {
+    if (caller.isNode()
+        || !(revocations.get(AccessRules.RESTORE_HOLD) instanceof Revocation hold)) {
+      return;
+    } else if (!caller.allows(Scope.ADMIN, null)) {
+      throw new FirthException(ErrorCode.UNAVAILABLE, HELD);
+    } else if (requireNonNull(caller.credential()).issuedAtMs()
+        < requireNonNull(hold.issuedBeforeMs())) {
+      throw new FirthException(ErrorCode.UNAUTHENTICATED, HELD);
+    }
   }
 
   private boolean revokes(Kind kind, @Nullable String name, Credential token) {

@@ -88,6 +88,43 @@ public final class SharedRules {
     confirmedMs = loop.nowMs();
   }
 
+  /**
+   * Keeps clients out of a restored cluster, whose rules may lack revocations, until an admin lets
+   * them in. No node may be running.
+   */
+  public static CompletableFuture<Void> holdAfterRestore(Loop loop, Storage storage) {
+    return Futures.both(
+        storage.marks().read(KEY),
+        storage.find(KEY),
+        (mark, found) -> {
+          AccessRules stored = parse(found);
+          // The new counter would hide this damage.
+          if (stored.counter() < mark.counter()) {
+            throw damage(found, mark.counter(), stored);
+          }
+          // A token gives its time of issue in whole seconds.
+          long sinceMs = loop.wallMs() / 1_000 * 1_000;
+          byte[] held = Json.write(stored.restoredAt(sinceMs).next(loop.nonce(), loop.wallMs()));
+          return storage
+              .swap(KEY, found.map(Blob::etag).orElse(null), held)
+              .thenCompose(
+                  swap ->
+                      swap instanceof Swap.Won ? Futures.done() : holdAfterRestore(loop, storage));
+        });
+  }
+
+  private static AccessRules parse(Optional<Blob> found) {
+    return found.isEmpty()
+        ? AccessRules.NONE
+        : Stored.require(KEY, found, AccessRules.class).value();
+  }
+
+  private static DamagedException damage(Optional<Blob> found, long least, AccessRules stale) {
+    return found.isEmpty()
+        ? DamagedException.missing(KEY)
+        : DamagedException.wentBack(KEY, least, stale.counter());
+  }
+
   /** Completes once the stored rules are in force. The node must accept no token before that. */
   public CompletableFuture<Void> start() {
     return readMark()
@@ -166,11 +203,7 @@ public final class SharedRules {
     return get.apply(KEY)
         .thenCompose(
             found ->
-                loop.compute(
-                        () ->
-                            found.isEmpty()
-                                ? AccessRules.NONE
-                                : Stored.require(KEY, found, AccessRules.class).value())
+                loop.compute(() -> parse(found))
                     .thenCompose(
                         stored -> {
                           learn(stored);
@@ -184,11 +217,7 @@ public final class SharedRules {
 
   private CompletableFuture<Optional<Blob>> restore(Optional<Blob> found, AccessRules stale) {
     Supplier<DamagedException> damage =
-        () ->
-            found.isEmpty()
-                ? DamagedException.missing(KEY)
-                : DamagedException.wentBack(
-                    KEY, Math.max(mark.counter(), rules.counter()), stale.counter());
+        () -> damage(found, Math.max(mark.counter(), rules.counter()), stale);
     // On an empty or old disk, the mark proves nothing either.
     return readMark()
         .thenCompose(

@@ -3,10 +3,12 @@ package dev.firth.server.auth;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.runtime.Peers;
+import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.auth.AccessRules.Kind;
 import dev.firth.server.auth.AccessRules.Revocation;
 import dev.firth.store.Marks;
@@ -15,15 +17,20 @@ import dev.firth.store.Storage;
 import dev.firth.store.Store;
 import dev.firth.tables.Peer;
 import dev.firth.wire.Answer;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.Request;
 import io.netty.buffer.Unpooled;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many nodes on one manual loop, with a store that takes 200 ms. */
 class SharedRulesTest {
@@ -146,13 +152,13 @@ class SharedRulesTest {
     assertThat(inForce.values()).hasSize(3).containsOnly(latest);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A restore sets the record and its mark back together",
-      withExceptions = AssertionError.class)
-  void aRestoreUndoesNoLaterRevocation() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestoreLetsNoTokenInThatWasRevokedAfterTheBackup(boolean backupHasRules) {
     add("stopped");
-    loop.await(revoke(0, "r1"));
+    if (backupHasRules) {
+      loop.await(revoke(0, "r1"));
+    }
     Map<String, byte[]> backup = new HashMap<>();
     store
         .list("", "")
@@ -162,11 +168,43 @@ class SharedRulesTest {
                 backup.put(object.key(), store.get(object.key()).join().orElseThrow().bytes()));
     loop.await(revoke(0, "r2"));
 
-    store.delete(List.copyOf(backup.keySet())).join();
+    store.delete(List.of(SharedRules.KEY, Marks.PREFIX + SharedRules.KEY)).join();
     backup.forEach((key, bytes) -> store.put(key, Unpooled.wrappedBuffer(bytes)).join());
+    markRestored();
     loop.await(add("restored").start());
+    assertThat(refusalOf("r2")).contains(ErrorCode.UNAVAILABLE);
 
-    assertThat(inForce.get("restored").revocations()).hasSize(2);
+    loop.await(revoke(1, "r2"));
+    assertThat(refusalOf("r3")).contains(ErrorCode.UNAVAILABLE);
+
+    loop.await(nodes.get(1).change(rules -> rules.withoutRevocation(AccessRules.RESTORE_HOLD)));
+    assertThat(refusalOf("r1").isPresent()).isEqualTo(backupHasRules);
+    assertThat(refusalOf("r2")).contains(ErrorCode.UNAUTHENTICATED);
+    assertThat(refusalOf("r3")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void markingARestoreHidesNoDamage(boolean lost) {
+    add("stopped");
+    damageAfterTwoRevocations(lost);
+
+    assertThatThrownBy(this::markRestored).hasMessageContaining("damaged: access");
+  }
+
+  private void markRestored() {
+    loop.await(SharedRules.holdAfterRestore(loop, new Storage(loop, store)));
+  }
+
+  private Optional<ErrorCode> refusalOf(String key) {
+    Tokens tokens = new Tokens("a secret that is long enough for a test");
+    Gate gate = new Gate(tokens, true);
+    gate.policy().enforce(inForce.get("restored"));
+    Instant expiry = Instant.parse("2100-01-01T00:00:00Z");
+    String token = tokens.mint(Set.of(Scope.WRITE), List.of("*"), key, expiry);
+    return Optional.ofNullable(
+            catchThrowableOfType(FirthException.class, () -> gate.identify("Bearer " + token)))
+        .map(FirthException::code);
   }
 
   @Test

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TokensTest {
   private static final String SECRET = "a secret that is long enough for a test";
@@ -82,6 +83,47 @@ class TokensTest {
     revoke(Kind.KEY, "r1", System.currentTimeMillis() - 5_000);
     assertRefused(OLD_TOKEN, "revoked");
     assertThat(identify(mint("r1", null, null)).isValid()).isTrue();
+  }
+
+  @Test
+  void aRestoresHoldAdmitsOnlyNodesAndTheClustersAdminsWithLaterTokens() {
+    long beforeMs = System.currentTimeMillis() - 60_000;
+    String admin = tokens.mint(Set.of(Scope.ADMIN), List.of("*"), null, EXPIRY);
+
+    gate.policy().enforce(AccessRules.NONE.restoredAt(beforeMs));
+    assertThat(identify(admin).isValid()).isTrue();
+    assertRefused(tokens.mint(Set.of(Scope.ADMIN), List.of("a.*"), null, EXPIRY), "restored");
+    assertRefused(tokens.mint(Set.of(Scope.READ), List.of("*"), null, EXPIRY), "restored");
+    assertRefused(OLD_TOKEN, "restored");
+
+    gate.policy().enforce(AccessRules.NONE.restoredAt(EXPIRY.toEpochMilli()));
+    assertRefused(admin, "restored");
+    assertThat(identify(tokens.forNode()).isNode()).isTrue();
+  }
+
+  @Test
+  void noAdminCanShutEveryoneOutWithAHold() {
+    assertThatThrownBy(() -> revoke(Kind.HOLD, "restore", null)).hasMessageContaining("by id");
+  }
+
+  /** Release 0.3.0 signed just these claims, and its {@code read} gave no streamed rows. */
+  @Test
+  @ExpectedToFail(
+      value = "The same token can have been signed for 0.4.0, whose manual promises it rows",
+      withExceptions = AssertionError.class)
+  void anUpgradeDoesNotWidenAReadToken() throws JOSEException {
+    SignedJWT token =
+        new SignedJWT(
+            new JWSHeader(JWSAlgorithm.HS256),
+            new JWTClaimsSet.Builder()
+                .audience("firth")
+                .claim("scope", "read")
+                .claim("tables", List.of("*"))
+                .expirationTime(Date.from(EXPIRY))
+                .build());
+    token.sign(new MACSigner(SECRET));
+
+    assertThat(identify(token.serialize()).allowsGroup("consumers")).isFalse();
   }
 
   @Test
