@@ -53,7 +53,6 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node's HTTP and Flight ports, before an owner whose answers the test gives by hand. */
 @Timeout(60)
@@ -206,9 +205,6 @@ class BackpressureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the body's size decides where a write is converted",
-      withExceptions = AssertionError.class)
   void aSmallBodyOfManyWideRowsIsConvertedOffTheIoThread() throws Exception {
     optionalColumns = 2_000;
     String row = "{\"robot\": \"r\"}";

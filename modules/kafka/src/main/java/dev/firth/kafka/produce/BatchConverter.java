@@ -134,7 +134,11 @@ final class BatchConverter {
   private CompletableFuture<Converted> convert(Records records, Target target, boolean mayAdd) {
     Sent sent = new Sent(WriteId.of(id), call.caller(), records.bytes(), _ -> records.asRows());
     return intake
-        .convert(records.bytes(), () -> sent.convert(target, mayAdd).in(partition), io)
+        .convert(
+            target.table().ref().name(),
+            records.bytes(),
+            () -> sent.convert(target, mayAdd).in(partition),
+            io)
         .thenApply(write -> converted(write, records))
         .exceptionallyCompose(
             error -> {

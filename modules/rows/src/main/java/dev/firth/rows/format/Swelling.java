@@ -25,16 +25,26 @@ public final class Swelling {
   private final class Turn implements AutoCloseable {
     private final HeapBudget.Claim memory;
     private final boolean mayRefuse;
+    private final long mostArrayBytes;
     private long claimedBytes;
     private boolean taken;
     private boolean refused;
 
-    Turn(MemoryUse use, boolean mayRefuse) {
+    Turn(MemoryUse use, boolean mayRefuse, long mostArrayBytes) {
+      this.mostArrayBytes = mostArrayBytes;
       this.memory = heap.open(use);
       this.mayRefuse = mayRefuse;
     }
 
+    void allow(long arrayBytes) {
+      if (arrayBytes > mostArrayBytes) {
+        refused = true;
+        throw HeapBudget.full();
+      }
+    }
+
     void take() {
+      allow(LARGE_BYTES);
       if (!taken) {
         turns.acquireUninterruptibly();
         taken = true;
@@ -74,7 +84,13 @@ public final class Swelling {
 
   /** Runs a conversion, which must wait for nothing else. Throws OVERLOADED without room for it. */
   public <T> T convert(long bodyBytes, Callable<T> conversion) throws Exception {
-    Turn turn = new Turn(MemoryUse.CONVERSIONS, true);
+    return convertWithin(Long.MAX_VALUE, bodyBytes, conversion);
+  }
+
+  /** The same, but it is also given up with OVERLOADED before an array grows past a size. */
+  public <T> T convertWithin(long mostArrayBytes, long bodyBytes, Callable<T> conversion)
+      throws Exception {
+    Turn turn = new Turn(MemoryUse.CONVERSIONS, true, mostArrayBytes);
     try (turn) {
       // The rows begin in an array of the body's size.
       turn.claim(Math.min(3 * bodyBytes, MOST_BYTES));
@@ -93,13 +109,16 @@ public final class Swelling {
 
   /** Runs a step of a flush, which must wait for nothing else. It is never refused. */
   public void flush(Runnable step) {
-    try (Turn turn = new Turn(MemoryUse.FLUSHES, false)) {
+    try (Turn turn = new Turn(MemoryUse.FLUSHES, false, Long.MAX_VALUE)) {
       ScopedValue.where(TURN, turn).run(step);
     }
   }
 
   /** Called before this thread's work, if it runs here, grows an array to so many bytes. */
   public static void growingTo(long bytes) {
+    if (TURN.isBound()) {
+      TURN.get().allow(bytes);
+    }
     needing(Math.min(COPIES * bytes, MOST_BYTES));
   }
 

@@ -181,7 +181,7 @@ final class HttpWrite {
         throw new FirthException(ErrorCode.UNAVAILABLE, "The client has hung up");
       }
       return intake
-          .convert(body.length, () -> sent.convert(target, mayAddColumns), io)
+          .convert(table, body.length, () -> sent.convert(target, mayAddColumns), io)
           .thenCompose(
               write ->
                   compareOnly
@@ -269,7 +269,7 @@ final class HttpWrite {
     private CompletableFuture<Receipt> convertAndCompare(
         Callable<Write> conversion, Receipt refusal) {
       return intake
-          .convert(body.length, conversion, io)
+          .convert(table, body.length, conversion, io)
           .thenCompose(write -> compare(write, refusal))
           .exceptionally(
               error -> {

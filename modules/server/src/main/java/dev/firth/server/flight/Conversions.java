@@ -121,7 +121,11 @@ final class Conversions {
     Sent sent = reader.sent(id, data);
     FirthException ifNew = outdated() == null && compareOnly ? Write.unused(id.text()) : outdated();
     return intake
-        .convert(sent.bytes(), () -> sent.convert(current, mayAddColumns && ifNew == null), home)
+        .convert(
+            current.table().ref().name(),
+            sent.bytes(),
+            () -> sent.convert(current, mayAddColumns && ifNew == null),
+            home)
         .thenApply(write -> converted(write, ifNew, id, data))
         .exceptionallyCompose(
             error -> {
@@ -167,7 +171,11 @@ final class Conversions {
     FirthException refusal = requireNonNullElse(outdated(), misfit);
     Sent sent = reader.lasting(id, data);
     return intake
-        .convert(sent.bytes(), () -> Write.inEarlierSchema(current, refusal, sent::convert), home)
+        .convert(
+            current.table().ref().name(),
+            sent.bytes(),
+            () -> Write.inEarlierSchema(current, refusal, sent::convert),
+            home)
         .thenApply(write -> converted(write, refusal, id, data));
   }
 

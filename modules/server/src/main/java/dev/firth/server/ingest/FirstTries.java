@@ -13,6 +13,7 @@ import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Place;
+import dev.firth.wire.TableName;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -72,9 +73,7 @@ public final class FirstTries {
                             .targets()
                             .find(target.table().ref(), _ -> false)
                             .thenComposeAsync(
-                                fresh ->
-                                    new Search(readings(fresh, schemaId), sent, receipt, io).next(),
-                                io))
+                                fresh -> new Search(fresh, schemaId, sent, receipt, io).next(), io))
             .exceptionally(error -> Receipt.refused(receipt.id(), Refusals.of(error)));
     return intake.holding(Receipt.BAD_ROW_BYTES * receipt.badRows().size(), verdict);
   }
@@ -170,13 +169,15 @@ public final class FirstTries {
   /** Has each distinct reading of one write compared with its first try. */
   private final class Search {
     private final Iterator<Function<Sent, Write>> readings;
+    private final TableName table;
     private final Sent sent;
     private final Receipt refusal;
     private final Executor io;
     private final Set<String> compared = new HashSet<>();
 
-    Search(Iterator<Function<Sent, Write>> readings, Sent sent, Receipt refusal, Executor io) {
-      this.readings = readings;
+    Search(Target target, int schemaId, Sent sent, Receipt refusal, Executor io) {
+      this.table = target.table().ref().name();
+      this.readings = readings(target, schemaId);
       this.sent = sent;
       this.refusal = refusal;
       this.io = io;
@@ -188,7 +189,7 @@ public final class FirstTries {
       }
       Function<Sent, Write> reading = readings.next();
       return intake
-          .convert(sent.bytes(), () -> ifUntried(reading.apply(sent)), io)
+          .convert(table, sent.bytes(), () -> ifUntried(reading.apply(sent)), io)
           .thenCompose(write -> intake.submit(write.share(Place.ALONE), write.badRows(), io))
           .exceptionally(error -> Receipt.refused(refusal.id(), Refusals.of(error)))
           .thenComposeAsync(

@@ -13,10 +13,12 @@ import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
 import dev.firth.wire.Request;
 import dev.firth.wire.Share;
+import dev.firth.wire.TableName;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +38,12 @@ public final class Intake {
   /** Converting more would delay the other connections of an I/O thread. */
   private static final int INLINE_BYTES = 256 << 10;
 
+  /** However small a body is, its rows may take this much: a few of the widest table's. */
+  private static final int INLINE_ROWS_BYTES = 16 << 10;
+
+  /** On the pool, all bodies that wait to be expanded take their turns as one table would. */
+  private static final Object EXPANSIONS = new Object();
+
   /** Many tiny bodies that expanded further would delay them too. */
   private static final int INLINE_RATIO = 32;
 
@@ -49,7 +57,7 @@ public final class Intake {
 
   private final Loop loop;
   private final Writes writes;
-  private final Executor parsers;
+  private final RoundRobin parsers;
   private final BodyBudget budget;
   private final Swelling swelling;
   private final Targets targets;
@@ -67,7 +75,7 @@ public final class Intake {
     this.budget = budget;
     this.loop = loop;
     this.writes = writes;
-    this.parsers = parsers;
+    this.parsers = new RoundRobin(parsers);
     swelling =
         new Swelling(Math.clamp(budget.limit() / (2L * Limits.WRITE_BYTES), 1, 1024), loop.heap());
     stats = new WriteStats(loop::wallMs);
@@ -92,32 +100,49 @@ public final class Intake {
   }
 
   /**
-   * Converts a small body at once, and a large one on a pool. It fails with OVERLOADED if the rows
-   * are much larger than the body, and the node has no memory for them. The caller submits them at
-   * once, or else counts them itself.
+   * Converts a write at once if it is small, and on a pool if its body or its rows are large. It
+   * fails with OVERLOADED if the rows are much larger than the body, and the node has no memory for
+   * them. The caller submits them at once, or else counts them itself.
+   *
+   * @param conversion may be broken off, and run again
    */
-  public CompletableFuture<Write> convert(int bodyBytes, Callable<Write> conversion, Executor io) {
+  public CompletableFuture<Write> convert(
+      TableName table, int bodyBytes, Callable<Write> conversion, Executor io) {
     BodyBudget.Claim excess = budget.open();
     Callable<Write> counted =
-        () ->
-            swelling.convert(
-                bodyBytes,
-                () -> {
-                  Write write = conversion.call();
-                  long bytes = write.bytes() + Receipt.BAD_ROW_BYTES * write.badRows().size();
-                  if (bytes > bodyBytes + INLINE_BYTES) {
-                    excess.grow(bytes - bodyBytes);
-                  }
-                  return write;
-                });
-    return bodyBytes <= INLINE_BYTES
-        ? Futures.callOn(Runnable::run, counted).whenComplete((_, _) -> excess.release())
-        : Futures.callOn(this::parse, counted).whenCompleteAsync((_, _) -> excess.release(), io);
+        () -> {
+          Write write = conversion.call();
+          long bytes = write.bytes() + Receipt.BAD_ROW_BYTES * write.badRows().size();
+          if (bytes > bodyBytes + INLINE_BYTES) {
+            excess.grow(bytes - bodyBytes);
+          }
+          return write;
+        };
+    if (bodyBytes <= INLINE_BYTES) {
+      // A small body can be much work, since each of its rows has a bit for every column.
+      int mostBytes =
+          Math.clamp((long) INLINE_RATIO * bodyBytes, INLINE_ROWS_BYTES, 2 * INLINE_BYTES);
+      CompletableFuture<Write> inline =
+          Futures.callOn(
+              Runnable::run, () -> swelling.convertWithin(mostBytes, bodyBytes, counted));
+      if (!isOverloaded(inline)) {
+        excess.release();
+        return inline;
+      }
+    }
+    return onPool(table, bodyBytes, counted).whenCompleteAsync((_, _) -> excess.release(), io);
   }
 
-  /** Runs conversions whose rows are not kept. The future completes on the pool. */
-  <T> CompletableFuture<T> onPool(int bodyBytes, Callable<T> conversions) {
-    return Futures.callOn(this::parse, () -> swelling.convert(bodyBytes, conversions));
+  private static boolean isOverloaded(CompletableFuture<?> ended) {
+    return ended.isCompletedExceptionally()
+        && ended.exceptionNow() instanceof FirthException refusal
+        && refusal.code() == ErrorCode.OVERLOADED;
+  }
+
+  /** Runs a conversion in its table's turn. The future completes on the pool. */
+  <T> CompletableFuture<T> onPool(TableName table, int bodyBytes, Callable<T> conversion) {
+    return Futures.callOn(
+        task -> parse(table, task), () -> swelling.convert(bodyBytes, conversion));
   }
 
   /**
@@ -137,16 +162,19 @@ public final class Intake {
         // It may only be larger than it looked.
       }
     }
-    return Futures.callOn(this::parse, () -> compression.expand(compressed, limit, memory::resize));
+    return Futures.callOn(
+        task -> parse(EXPANSIONS, task),
+        () -> compression.expand(compressed, limit, memory::resize));
   }
 
   private Turn newTurn() {
     return new Turn(new ArrayList<>(), budget.open());
   }
 
-  private void parse(Runnable conversion) {
+  private void parse(Object party, Runnable conversion) {
     long queuedAtMs = loop.nowMs();
     parsers.execute(
+        party,
         () -> {
           long lateMs = loop.nowMs() - queuedAtMs;
           loop.execute(() -> writes.readLate(lateMs));

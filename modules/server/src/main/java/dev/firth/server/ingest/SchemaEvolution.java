@@ -73,7 +73,7 @@ public final class SchemaEvolution {
   /** As {@link #addColumns}, for a write that is known to be no retry. */
   public CompletableFuture<Target> addColumnsOfNewWrite(Target target, Sent sent, Executor io) {
     return intake
-        .onPool(sent.bytes(), () -> plan(target, sent))
+        .onPool(target.table().ref().name(), sent.bytes(), () -> plan(target, sent))
         .thenCompose(wider -> Futures.enter(loop, () -> commitInTurn(target, wider, sent.caller())))
         .thenCompose(changed -> changed ? later(target) : completedFuture(target))
         .whenCompleteAsync((_, _) -> {}, io);

@@ -74,7 +74,8 @@ final class TypedShare {
           ErrorCode.STALE_REVISION, share.table() + " has no bucket " + share.bucket());
     }
     return intake
-        .convert(sent.bytes(), () -> sent.convert(target, mayAddColumns), thread)
+        .convert(
+            share.table().name(), sent.bytes(), () -> sent.convert(target, mayAddColumns), thread)
         .thenApply(this::inPlaceOfShare)
         .exceptionallyCompose(error -> convertAgain(target, error));
   }

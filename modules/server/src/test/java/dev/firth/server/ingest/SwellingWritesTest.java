@@ -14,20 +14,25 @@ import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A small body may unpack to the largest write, and is charged for that before the next is. */
 @Timeout(60)
 class SwellingWritesTest {
   private static final int BODY_BYTES = 2_000;
   private static final int ROW_BYTES = 30 << 20;
+  private static final TableName TABLE = new TableName("a", "t");
   private static final Executor LATER = _ -> {};
 
   private final ManualLoop loop = new ManualLoop(1);
@@ -37,7 +42,7 @@ class SwellingWritesTest {
   @Test
   void writesThatOneThreadReadsTogetherAreRefusedOnceMemoryIsSpent() {
     assertThat(convert(ROW_BYTES)).isCompleted();
-    TableRef table = new TableRef(new UUID(1, 1), new TableName("a", "t"));
+    TableRef table = new TableRef(new UUID(1, 1), TABLE);
     Share share = new Share(table, 0, "w:1", Place.ALONE, 0, 1, ByteBuffer.allocate(ROW_BYTES));
     var _ = intake.submit(share, LATER);
 
@@ -73,8 +78,61 @@ class SwellingWritesTest {
     assertThat(secondGrew).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "10, 8000, false",
+    "2000, 60000, false",
+    "200000, 500000, false",
+    "2000, 100000, true",
+    "200000, 600000, true",
+    "300000, 10, true"
+  })
+  void onlyWritesThatStaySmallAreConvertedAtOnce(int bodyBytes, int rowBytes, boolean pooled) {
+    List<Runnable> pool = new ArrayList<>();
+    Callable<Write> conversion =
+        () -> {
+          try {
+            new Bytes(0).extend(rowBytes);
+            return writeOf(rowBytes);
+          } catch (FirthException _) {
+            // A format may take any failure for a fault of one row, and go on.
+            return writeOf(0);
+          }
+        };
+
+    CompletableFuture<Write> write =
+        before(pool).convert(TABLE, bodyBytes, conversion, Runnable::run);
+
+    assertThat(write.isDone()).isNotEqualTo(pooled);
+    pool.forEach(Runnable::run);
+    assertThat(write.resultNow().bytes()).isEqualTo(rowBytes);
+  }
+
+  @Test
+  void tablesTakeTurnsOnThePool() {
+    List<Runnable> pool = new ArrayList<>();
+    List<String> converted = new ArrayList<>();
+    Intake shared = before(pool);
+    for (String write : List.of("a1", "a2", "a3", "a4", "b1", "b2", "c1")) {
+      Callable<Write> conversion =
+          () -> {
+            converted.add(write);
+            return writeOf(0);
+          };
+      var _ = shared.convert(new TableName("n", write.substring(0, 1)), 1 << 20, conversion, LATER);
+    }
+
+    pool.forEach(Runnable::run);
+
+    assertThat(converted).containsExactly("a1", "b1", "c1", "a2", "b2", "a3", "a4");
+  }
+
+  private Intake before(List<Runnable> pool) {
+    return new Intake(loop, null, null, pool::add, new BodyBudget(64 << 20, loop::nowMs));
+  }
+
   private CompletableFuture<Write> convert(long rowBytes) {
-    return intake.convert(BODY_BYTES, () -> writeOf(rowBytes), LATER);
+    return intake.convert(TABLE, BODY_BYTES, () -> writeOf(rowBytes), Runnable::run);
   }
 
   private Thread growing(Runnable then) {
@@ -83,6 +141,7 @@ class SwellingWritesTest {
             () -> {
               var _ =
                   intake.convert(
+                      TABLE,
                       BODY_BYTES,
                       () -> {
                         new Bytes(0).extend(8 << 20);
