@@ -11,7 +11,11 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The shares, or the asks, that wait for room in one bucket, oldest first. */
+/**
+ * The shares, or the asks, that wait for room in one bucket, oldest first. But writes that have
+ * missed the promised time already leave a part of the room to those that can still keep it, so
+ * that one sender's backlog does not make every other late too.
+ */
 final class Line {
   /** What waits, and has been waiting here since {@code arrivedMs}. */
   static final class Waiter {
@@ -44,6 +48,10 @@ final class Line {
       this.callback = callback;
     }
 
+    boolean isLate(long nowMs) {
+      return nowMs - madeMs > Timeouts.HANDOFF_MS;
+    }
+
     /**
      * How long it may wait. A share that is turned away must be received again, so it stays for all
      * of the promised time. An ask stays as long as its writes are old, so that the longer a
@@ -54,14 +62,38 @@ final class Line {
     }
   }
 
+  /** Late writes get this many times the room of the others, while both wait. */
+  private static final int LATE_WEIGHT = 3;
+
   final OwnedBucket bucket;
   final TreeSet<Waiter> waiters =
       new TreeSet<>(comparingLong((Waiter w) -> w.madeMs).thenComparingLong(w -> w.number));
   long memoryBytes;
   long formedMs;
 
+  /** The cost for which writes that are still in time may go ahead of late ones. */
+  private long credit;
+
   Line(OwnedBucket bucket) {
     this.bucket = bucket;
+  }
+
+  /** Whose turn it is. The line must not be empty. */
+  Waiter next(long nowMs) {
+    return credit > 0 && oldestInTime(nowMs) instanceof Waiter waiter ? waiter : waiters.first();
+  }
+
+  /** Notes what a waiter that has just left was given. */
+  void charge(Waiter served, long cost, long nowMs) {
+    if (served.isLate(nowMs)) {
+      credit += credit < 0 || oldestInTime(nowMs) != null ? cost / LATE_WEIGHT : 0;
+    } else if (!isEmpty() && waiters.first().isLate(nowMs)) {
+      credit -= cost;
+    }
+  }
+
+  private @Nullable Waiter oldestInTime(long nowMs) {
+    return waiters.ceiling(new Waiter(this, -1, nowMs - Timeouts.HANDOFF_MS, null, null, _ -> {}));
   }
 
   /** The cost of all that its senders are waiting to send. */

@@ -93,9 +93,6 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A bucket serves its oldest writes first, and does not know whose they are",
-      withExceptions = AssertionError.class)
   void oneSendersBacklogLeavesAnotherRoomInTime() {
     setRoom(1);
     for (long ms = 0;
@@ -107,6 +104,36 @@ class AdmissionTest {
     }
 
     assertThat(granted.get("quiet")).isPositive();
+  }
+
+  @Test
+  void lateWritesKeepThreeQuartersOfTheRoom() {
+    for (int i = 0; i < 5; i++) {
+      keepAsking("late", 60_000);
+      keepAsking("in time", 1_000);
+    }
+
+    setRoom(100 * MB);
+    loop.advance(100);
+
+    assertThat((double) granted.get("late") / granted.get("in time")).isBetween(2.8, 3.2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A bucket knows how old its writes are, but not whose",
+      withExceptions = AssertionError.class)
+  void aSenderWithABacklogGetsNoMoreRoomThanAnother() {
+    for (int i = 0; i < 5; i++) {
+      keepAsking("flood", 60_000);
+      keepAsking("back from an outage", 20_000);
+    }
+
+    setRoom(100 * MB);
+    loop.advance(100);
+
+    assertThat(granted.getOrDefault("back from an outage", 0L))
+        .isGreaterThan(granted.get("flood") / 2);
   }
 
   @Test
@@ -276,6 +303,16 @@ class AdmissionTest {
   private void ask(OwnedBucket to, String sender, long waitedMs) {
     Ask ask = new Ask(to.table().known().ref(), to.number(), 10, 1_000_000, 100, waitedMs);
     to.ask(ask, answer -> note(sender, answer));
+  }
+
+  /** Asks again at each answer, and adds up the grants. */
+  private void keepAsking(String sender, long waitedMs) {
+    bucket.ask(
+        new Ask(bucket.table().known().ref(), bucket.number(), 10, 1_000_000, 100, waitedMs),
+        answer -> {
+          granted.merge(sender, ((Answer.Grant) answer).bytes(), Long::sum);
+          keepAsking(sender, waitedMs);
+        });
   }
 
   private void note(String name, Answer answer) {
