@@ -729,12 +729,14 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [`/ready` answered from a status that was 0.1 s old](bugs/readiness-was-stale.md)
 - [A write is refused for good, and an earlier try of it lands](bugs/refused-try-and-a-late-one.md)
 - [The status page and the age of invisible writes said untrue things](bugs/status-page-untrue.md)
-- [Three faults of tokens that stay open](bugs/what-tokens-still-allow.md)
+- [A restore revived tokens that were revoked after the backup](bugs/restore-revived-revoked-tokens.md)
+- [One sender's backlog crowded others out of its bucket](bugs/backlog-crowded-others-out.md)
+- [The upgrade to 0.4.0 widened `read`](bugs/upgrade-widened-read.md)
 - [A writer missed that a restore had lost its writes](bugs/writer-missed-a-restore.md)
 - [Open: new tables go to a hung node whose record is damaged](bugs/new-tables-went-to-a-damaged-node.md)
 - [Many reads of a part's bad rows exhausted a node's heap](bugs/reads-of-bad-rows.md)
 - [A lost segment was not named if it held up a verdict](bugs/segment-behind-a-verdict-was-not-named.md)
-- [Sparse writes to a wide table keep other tables waiting](bugs/sparse-writes-to-wide-tables.md)
+- [Sparse writes to a wide table kept other tables waiting](bugs/sparse-writes-to-wide-tables.md)
 
 ## Followers and Kafka
 
