@@ -10,6 +10,7 @@ import dev.firth.kafka.metadata.Brokers;
 import dev.firth.kafka.metadata.ConfigsApi;
 import dev.firth.kafka.metadata.MetadataApi;
 import dev.firth.kafka.metadata.Redirects;
+import dev.firth.kafka.metadata.TableLookups;
 import dev.firth.kafka.net.Api;
 import dev.firth.kafka.net.KafkaPort;
 import dev.firth.kafka.produce.CreateTopicsApi;
@@ -44,19 +45,25 @@ public record KafkaListener(InetSocketAddress address) implements Listener {
   /** Runs on the loop. */
   private static List<Api<?>> apis(NodeServices services, BodyBudget answers, Restores restores) {
     Brokers brokers = new Brokers(services);
-    GroupApis groups = new GroupApis(services, brokers, restores);
+    TableLookups lookups = new TableLookups(services.loop());
+    GroupApis groups = new GroupApis(services, lookups, brokers, restores);
     Positions positions = new Positions(services, groups::members);
     List<Api<?>> apis = new ArrayList<>();
     apis.add(
         new FetchApi(
-                services, new Redirects(services, brokers), positions, answers, restores.epoch())
+                services,
+                lookups,
+                new Redirects(services, brokers),
+                positions,
+                answers,
+                restores.epoch())
             .api());
-    apis.add(new ListOffsetsApi(services, restores.epoch()).api());
-    apis.add(new EpochEndsApi(services, restores).api());
-    apis.add(new ConfigsApi(services).api());
-    apis.addAll(new MetadataApi(services, brokers, restores.epoch()).apis());
+    apis.add(new ListOffsetsApi(services, lookups, restores.epoch()).api());
+    apis.add(new EpochEndsApi(services, lookups, restores).api());
+    apis.add(new ConfigsApi(services, lookups).api());
+    apis.addAll(new MetadataApi(services, lookups, brokers, restores.epoch()).apis());
     apis.addAll(groups.apis());
-    apis.addAll(new ProduceApi(services, brokers, restores).apis());
+    apis.addAll(new ProduceApi(services, lookups, brokers, restores).apis());
     apis.addAll(new CreateTopicsApi(services).apis());
     return apis;
   }

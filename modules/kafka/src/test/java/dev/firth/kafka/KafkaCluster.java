@@ -44,7 +44,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
@@ -70,7 +70,7 @@ public final class KafkaCluster implements AutoCloseable {
   private final SSLContext trust;
   private final HttpClient http;
   private volatile Supplier<CompletableFuture<Void>> afterLogPut = Futures::done;
-  private volatile Predicate<String> hangs = _ -> false;
+  private volatile Function<String, CompletableFuture<Void>> beforeGet = _ -> Futures.done();
 
   public KafkaCluster(int nodes) throws Exception {
     this(nodes, null, 1_000);
@@ -201,9 +201,9 @@ public final class KafkaCluster implements AutoCloseable {
     return stored;
   }
 
-  /** Leaves the gets of these keys unanswered. */
-  public void hangGets(Predicate<String> keys) {
-    hangs = keys;
+  /** Answers each get once the future for its key has completed. */
+  public void delayGets(Function<String, CompletableFuture<Void>> delay) {
+    beforeGet = delay;
   }
 
   /** A copy of the store as it is at one instant. */
@@ -265,10 +265,12 @@ public final class KafkaCluster implements AutoCloseable {
             Store.class.getClassLoader(),
             new Class<?>[] {Store.class},
             (_, method, arguments) -> {
-              if (method.getName().equals("get") && hangs.test((String) arguments[0])) {
-                return new CompletableFuture<>();
-              }
               Object answer = method.invoke(own, arguments);
+              if (method.getName().equals("get")) {
+                return beforeGet
+                    .apply((String) arguments[0])
+                    .thenCompose(_ -> (CompletableFuture<?>) answer);
+              }
               return method.getName().equals("putIf") && ((String) arguments[0]).startsWith("logs/")
                   ? ((CompletableFuture<?>) answer)
                       .thenCombineAsync(afterLogPut.get(), (result, _) -> result, loop)

@@ -2,7 +2,10 @@ package dev.firth.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Named.named;
 
+import dev.firth.kafka.metadata.TableLookups;
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,8 +16,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
@@ -22,29 +29,42 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Requests that name many topics or partitions. */
 @Timeout(120)
 class WideRequestsTest {
-  /** How many connections a node has to its store. */
-  private static final int STORE_CONNECTIONS = 1_024;
-
   private final KafkaCluster cluster;
   private final List<Socket> sockets = new ArrayList<>();
+  private final Set<String> asked = ConcurrentHashMap.newKeySet();
   private final Set<String> reading = ConcurrentHashMap.newKeySet();
 
   WideRequestsTest() throws Exception {
@@ -81,21 +101,52 @@ class WideRequestsTest {
     assertThat(results.getLast().configs()).isNotEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A Fetch looks up all of its topics at once",
-      withExceptions = AssertionError.class)
-  void fetchesLeaveConnectionsToTheStoreForTheLog() throws Exception {
-    assertThat(fillsThePool(WideRequestsTest::fetch)).isFalse();
+  static Stream<Named<Function<List<String>, AbstractRequest>>> callsThatNameTopics() {
+    return Stream.of(
+        named("Fetch", WideRequestsTest::fetch),
+        named("Metadata", names -> new MetadataRequest.Builder(names, false).build((short) 9)),
+        named("DescribeConfigs", WideRequestsTest::describeConfigs),
+        named("ListOffsets", WideRequestsTest::listOffsets),
+        named("OffsetForLeaderEpoch", WideRequestsTest::epochEnds),
+        named("OffsetCommit", WideRequestsTest::commit),
+        named(
+            "Produce",
+            names ->
+                produce(
+                    names.stream().map(name -> topic(name, 0)).toArray(TopicProduceData[]::new))));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Metadata limits the lookups of a request, and not those of the node",
-      withExceptions = AssertionError.class)
-  void metadataLeavesConnectionsToTheStoreForTheLog() throws Exception {
-    assertThat(fillsThePool(names -> new MetadataRequest.Builder(names, false).build((short) 9)))
-        .isFalse();
+  @ParameterizedTest
+  @MethodSource("callsThatNameTopics")
+  void lookupsLeaveConnectionsToTheStoreForTheLog(Function<List<String>, AbstractRequest> request)
+      throws Exception {
+    Loop loop = cluster.loop(0);
+    AtomicInteger most = new AtomicInteger();
+    cluster.delayGets(
+        key -> {
+          if (!key.contains("unknown")) {
+            return Futures.done();
+          }
+          if (asked.add(key)) {
+            reading.add(key);
+            most.accumulateAndGet(reading.size(), Math::max);
+          }
+          return loop.sleep(250).thenRun(() -> reading.remove(key));
+        });
+
+    // A busy node may turn requests away, so they are sent until enough have been looked up.
+    for (int from = 0; asked.size() < 3 * TableLookups.TABLES_AT_ONCE; ) {
+      List<Socket> clients = new ArrayList<>();
+      for (int i = 0; i < 8; i++, from += 100) {
+        clients.add(connect());
+        Probes.send(clients.getLast(), request.apply(unknown(from, from + 100)));
+      }
+      for (Socket client : clients) {
+        var _ = client.getInputStream().read();
+      }
+    }
+
+    assertThat(most.get()).isBetween(1, TableLookups.TABLES_AT_ONCE);
   }
 
   @Test
@@ -109,25 +160,15 @@ class WideRequestsTest {
     }
   }
 
-  /** Sixteen requests would do. More follow, because a busy node may turn some away. */
-  private boolean fillsThePool(Function<List<String>, AbstractRequest> request) throws Exception {
-    hangLookups(() -> {});
-    for (int i = 0; i < 800 && reading.size() < STORE_CONNECTIONS; i++) {
-      Probes.send(connect(), request.apply(unknown(64 * i, 64 * (i + 1))));
-      Thread.sleep(Math.min(i, 75));
-    }
-    return reading.size() >= STORE_CONNECTIONS;
-  }
-
   private void hangLookups(Runnable afterEach) {
-    cluster.hangGets(
+    cluster.delayGets(
         key -> {
           if (!key.contains("unknown")) {
-            return false;
+            return Futures.done();
           }
           reading.add(key);
           afterEach.run();
-          return true;
+          return new CompletableFuture<>();
         });
   }
 
@@ -159,6 +200,35 @@ class WideRequestsTest {
     return new FetchRequest(data, (short) 12);
   }
 
+  private static AbstractRequest listOffsets(List<String> names) {
+    var partitions = List.of(new ListOffsetsPartition());
+    return ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
+        .setTargetTimes(
+            names.stream()
+                .map(name -> new ListOffsetsTopic().setName(name).setPartitions(partitions))
+                .toList())
+        .build((short) 6);
+  }
+
+  private static AbstractRequest epochEnds(List<String> names) {
+    var data = new OffsetForLeaderEpochRequestData();
+    var partitions = List.of(new OffsetForLeaderPartition().setLeaderEpoch(-1));
+    names.forEach(
+        name ->
+            data.topics().add(new OffsetForLeaderTopic().setTopic(name).setPartitions(partitions)));
+    return new OffsetsForLeaderEpochRequest(data, (short) 4);
+  }
+
+  private static AbstractRequest commit(List<String> names) {
+    var data = new OffsetCommitRequestData().setGroupId("group" + names.hashCode());
+    var partitions = List.of(new OffsetCommitRequestPartition());
+    names.forEach(
+        name ->
+            data.topics()
+                .add(new OffsetCommitRequestTopic().setName(name).setPartitions(partitions)));
+    return new OffsetCommitRequest(data, (short) 8);
+  }
+
   private static AbstractRequest produce(TopicProduceData... topics) {
     var data = new ProduceRequestData().setAcks((short) -1);
     data.topicData().addAll(List.of(topics));
@@ -170,7 +240,13 @@ class WideRequestsTest {
         .setName(name)
         .setPartitionData(
             IntStream.of(partitions)
-                .mapToObj(i -> new PartitionProduceData().setIndex(i))
+                .mapToObj(
+                    i ->
+                        new PartitionProduceData()
+                            .setIndex(i)
+                            .setRecords(
+                                MemoryRecords.withRecords(
+                                    Compression.NONE, new SimpleRecord(new byte[1]))))
                 .toList());
   }
 }

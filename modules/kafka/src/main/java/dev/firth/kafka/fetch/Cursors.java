@@ -5,6 +5,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.tables.BucketPage;
+import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ final class Cursors {
 
   private final Loop loop;
   private final BucketReader reader;
+  private final Function<TableName, CompletableFuture<StreamTable>> tables;
   private final BodyBudget budget;
   private final Function<Positions.Reader, CompletableFuture<Positions.Known>> positions;
   private final String host;
@@ -70,6 +72,7 @@ final class Cursors {
   Cursors(
       Loop loop,
       BucketReader reader,
+      Function<TableName, CompletableFuture<StreamTable>> tables,
       BodyBudget budget,
       String host,
       String clientId,
@@ -79,6 +82,7 @@ final class Cursors {
     this.positions = positions;
     this.loop = loop;
     this.reader = reader;
+    this.tables = tables;
     this.budget = budget;
   }
 
@@ -105,7 +109,7 @@ final class Cursors {
 
   private Topic newTopic(TableName table) {
     var consumer = new Positions.Reader(host, clientId, table.toString());
-    return new Topic(reader, table, new Parents(loop, () -> positions.apply(consumer)));
+    return new Topic(reader, tables, table, new Parents(loop, () -> positions.apply(consumer)));
   }
 
   /** Empty unless the connection is this consumer's. */

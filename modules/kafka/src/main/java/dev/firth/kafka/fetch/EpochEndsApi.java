@@ -3,13 +3,14 @@ package dev.firth.kafka.fetch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.follow.Restores;
+import dev.firth.kafka.metadata.TableLookups;
 import dev.firth.kafka.net.Api;
+import dev.firth.kafka.net.Call;
 import dev.firth.kafka.net.RequestLimits;
 import dev.firth.node.Node;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.server.NodeServices;
-import dev.firth.server.auth.Caller;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -31,9 +32,11 @@ import org.apache.kafka.common.protocol.ApiKeys;
 public final class EpochEndsApi {
   private final Loop loop;
   private final Node node;
+  private final TableLookups lookups;
   private final Restores restores;
 
-  public EpochEndsApi(NodeServices services, Restores restores) {
+  public EpochEndsApi(NodeServices services, TableLookups lookups, Restores restores) {
+    this.lookups = lookups;
     this.loop = services.loop();
     this.node = services.node();
     this.restores = restores;
@@ -46,11 +49,9 @@ public final class EpochEndsApi {
         4,
         OffsetForLeaderEpochRequestData.class,
         (request, call) -> {
-          RequestLimits.check(request.topics(), OffsetForLeaderTopic::partitions);
           request.topics().forEach(topic -> RequestLimits.checkName(topic.topic()));
           return Futures.enter(
-                  loop::admit,
-                  () -> Futures.map(request.topics(), topic -> answer(topic, call.caller())))
+                  loop::admit, () -> Futures.map(request.topics(), topic -> answer(topic, call)))
               .thenApply(
                   topics -> {
                     var answer = new OffsetForLeaderEpochResponseData();
@@ -62,13 +63,13 @@ public final class EpochEndsApi {
 
   /** Clients also ask after each change of leader. That needs no look at the table. */
   private CompletableFuture<OffsetForLeaderTopicResult> answer(
-      OffsetForLeaderTopic topic, Caller caller) {
+      OffsetForLeaderTopic topic, Call call) {
     boolean current =
         topic.partitions().stream().allMatch(asked -> asked.leaderEpoch() >= restores.epoch());
     CompletableFuture<Function<OffsetForLeaderPartition, CompletableFuture<Long>>> ends =
         current
             ? completedFuture(_ -> completedFuture(Long.MAX_VALUE))
-            : ListOffsetsApi.lookUp(node, topic.topic(), caller)
+            : ListOffsetsApi.lookUp(node, lookups, topic.topic(), call)
                 .thenApply(table -> asked -> endOf(table, asked));
     return Futures.map(
             topic.partitions(),

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.follow.BucketReader;
 import dev.firth.kafka.metadata.Redirects;
+import dev.firth.kafka.metadata.TableLookups;
 import dev.firth.kafka.net.Api;
 import dev.firth.kafka.net.Call;
 import dev.firth.kafka.net.RequestLimits;
@@ -53,6 +54,7 @@ public final class FetchApi {
 
   private final Loop loop;
   private final Node node;
+  private final TableLookups lookups;
   private final Redirects redirects;
   private final Positions positions;
   private final BodyBudget budget;
@@ -61,10 +63,12 @@ public final class FetchApi {
   /** {@code budget} is for the rows that are read ahead. */
   public FetchApi(
       NodeServices services,
+      TableLookups lookups,
       Redirects redirects,
       Positions positions,
       BodyBudget budget,
       int leaderEpoch) {
+    this.lookups = lookups;
     this.positions = positions;
     this.leaderEpoch = leaderEpoch;
     this.loop = services.loop();
@@ -94,6 +98,12 @@ public final class FetchApi {
         new Cursors(
             loop,
             node.reader(),
+            name ->
+                lookups.run(
+                    session,
+                    name.toString(),
+                    TableLookups.WAIT_MS,
+                    () -> node.reader().table(name)),
             budget,
             session.clientHost(),
             requireNonNullElse(call.clientId(), ""),

@@ -1,6 +1,7 @@
 package dev.firth.kafka.fetch;
 
 import dev.firth.cluster.follow.BucketReader;
+import dev.firth.kafka.metadata.TableLookups;
 import dev.firth.kafka.metadata.TopicErrors;
 import dev.firth.kafka.net.Api;
 import dev.firth.kafka.net.Call;
@@ -10,7 +11,6 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.Access.Scope;
 import dev.firth.server.NodeServices;
-import dev.firth.server.auth.Caller;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableName;
 import java.util.concurrent.CompletableFuture;
@@ -41,11 +41,13 @@ public final class ListOffsetsApi {
 
   private final Loop loop;
   private final Node node;
+  private final TableLookups lookups;
   private final BucketReader reader;
   private final TimeSearch search;
   private final int leaderEpoch;
 
-  public ListOffsetsApi(NodeServices services, int leaderEpoch) {
+  public ListOffsetsApi(NodeServices services, TableLookups lookups, int leaderEpoch) {
+    this.lookups = lookups;
     this.leaderEpoch = leaderEpoch;
     loop = services.loop();
     node = services.node();
@@ -68,19 +70,20 @@ public final class ListOffsetsApi {
   }
 
   /** The topic's table, if the caller may read it. */
-  static CompletableFuture<StreamTable> lookUp(Node node, String topic, Caller caller) {
+  static CompletableFuture<StreamTable> lookUp(
+      Node node, TableLookups lookups, String topic, Call call) {
     return node.inService()
         .thenCompose(
             _ -> {
               TableName name = TableName.parse(topic);
-              caller.require(Scope.READ, name);
-              return node.reader().table(name);
+              call.caller().require(Scope.READ, name);
+              return lookups.run(call.session(), topic, ANSWER_MS, () -> node.reader().table(name));
             });
   }
 
   private CompletableFuture<ListOffsetsTopicResponse> list(ListOffsetsTopic topic, Call call) {
     int epoch = call.version() >= FIRST_VERSION_WITH_EPOCH ? leaderEpoch : -1;
-    CompletableFuture<StreamTable> table = lookUp(node, topic.name(), call.caller());
+    CompletableFuture<StreamTable> table = lookUp(node, lookups, topic.name(), call);
     return Futures.map(topic.partitions(), partition -> answer(table, partition, epoch))
         .thenApply(new ListOffsetsTopicResponse().setName(topic.name())::setPartitions);
   }

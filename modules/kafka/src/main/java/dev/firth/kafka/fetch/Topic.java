@@ -5,25 +5,33 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.cluster.follow.BucketReader;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.BucketPage;
+import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A table as one connection's Fetches know it. Used on the loop. */
 final class Topic {
   private final BucketReader reader;
+  private final Function<TableName, CompletableFuture<StreamTable>> tables;
   final TableName name;
   final Parents parents;
   private @Nullable CompletableFuture<TableRef> ref;
   private int buckets;
   private boolean doubled;
 
-  Topic(BucketReader reader, TableName name, Parents parents) {
+  Topic(
+      BucketReader reader,
+      Function<TableName, CompletableFuture<StreamTable>> tables,
+      TableName name,
+      Parents parents) {
     this.parents = parents;
     this.reader = reader;
+    this.tables = tables;
     this.name = name;
   }
 
@@ -60,8 +68,8 @@ final class Topic {
   private CompletableFuture<TableRef> lookUp(int bucket) {
     if (ref == null || ref.isCompletedExceptionally() || (ref.isDone() && bucket >= buckets)) {
       ref =
-          reader
-              .table(name)
+          tables
+              .apply(name)
               .thenApply(
                   table -> {
                     buckets = table.layout().buckets();

@@ -8,6 +8,7 @@ import dev.firth.cluster.follow.Restores;
 import dev.firth.kafka.fetch.Positions;
 import dev.firth.kafka.metadata.Broker;
 import dev.firth.kafka.metadata.Brokers;
+import dev.firth.kafka.metadata.TableLookups;
 import dev.firth.kafka.net.Api;
 import dev.firth.kafka.net.Call;
 import dev.firth.runtime.Futures;
@@ -43,13 +44,14 @@ public final class GroupApis {
   private final String process;
   private long requests;
 
-  public GroupApis(NodeServices services, Brokers brokers, Restores restores) {
+  public GroupApis(
+      NodeServices services, TableLookups lookups, Brokers brokers, Restores restores) {
     this.loop = services.loop();
     this.brokers = brokers;
     // Consumers can ask at will, so a store that throttles serves writes and commits first.
     Storage storage = services.node().storage().at(Priority.READER);
     ClusterView cluster = new NodeView(services.node(), restores);
-    groups = new Groups(loop, storage, cluster);
+    groups = new Groups(loop, storage, lookups, cluster);
     list = new GroupList(loop, storage, brokers);
     forwarding = new Forwarding(loop, services.peers(), cluster, groups);
     process = loop.nonce();

@@ -3,6 +3,7 @@ package dev.firth.kafka.group;
 import static java.util.Objects.requireNonNull;
 
 import dev.firth.kafka.metadata.Broker;
+import dev.firth.kafka.metadata.TableLookups;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
@@ -39,8 +40,8 @@ final class Groups {
   /** Bounds the answers that repeat a whole group, and wait for the store. */
   private final Gate wholeGroups = new Gate(GroupLimits.NODE_BYTES);
 
-  Groups(Loop loop, Storage storage, ClusterView cluster) {
-    Topics topics = new Topics(cluster);
+  Groups(Loop loop, Storage storage, TableLookups lookups, ClusterView cluster) {
+    Topics topics = new Topics(lookups, cluster);
     coordinators = new Coordinators(loop, storage, cluster);
     members = new MemberRequests(topics);
     offsets = new OffsetRequests(topics, cluster.restores());

@@ -1,5 +1,6 @@
 package dev.firth.kafka.group;
 
+import dev.firth.kafka.metadata.TableLookups;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.SharedReads;
 import java.util.List;
@@ -12,10 +13,12 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Looks tables up for all of a node's groups. A later lookup never sees an older head. */
 final class Topics {
+  private final TableLookups lookups;
   private final SharedReads<String, List<String>> lists;
   private final SharedReads<String, Optional<Topic>> reads;
 
-  Topics(ClusterView cluster) {
+  Topics(TableLookups lookups, ClusterView cluster) {
+    this.lookups = lookups;
     this.lists = new SharedReads<>(_ -> cluster.topicNames());
     this.reads = new SharedReads<>(cluster::topic);
   }
@@ -27,7 +30,11 @@ final class Topics {
       throw Errors.INVALID_REQUEST.exception(
           "A consumer can read " + GroupLimits.TABLES + " tables");
     }
-    return Futures.map(readable, reads::read)
+    return Futures.map(
+            readable,
+            name ->
+                lookups.run(
+                    sender.link().connection(), name, TableLookups.WAIT_MS, () -> reads.read(name)))
         .thenApply(
             found ->
                 found.stream()

@@ -3,11 +3,10 @@ package dev.firth.kafka.metadata;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.kafka.net.Api;
+import dev.firth.kafka.net.Call;
 import dev.firth.kafka.net.RequestLimits;
 import dev.firth.runtime.Futures;
-import dev.firth.runtime.Gate;
 import dev.firth.server.NodeServices;
-import dev.firth.server.auth.Caller;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
@@ -44,11 +43,10 @@ public final class ConfigsApi {
               "1"));
 
   private final NodeServices services;
+  private final TableLookups lookups;
 
-  /** Shared by all requests, because each lookup takes a connection that the log may need. */
-  private final Gate lookups = new Gate(OwnerLookups.AT_ONCE);
-
-  public ConfigsApi(NodeServices services) {
+  public ConfigsApi(NodeServices services, TableLookups lookups) {
+    this.lookups = lookups;
     this.services = services;
   }
 
@@ -62,15 +60,13 @@ public final class ConfigsApi {
           RequestLimits.check(request.resources(), _ -> List.of());
           return Futures.enter(
                   services.loop()::admit,
-                  () ->
-                      Futures.map(
-                          request.resources(), resource -> describe(resource, call.caller())))
+                  () -> Futures.map(request.resources(), resource -> describe(resource, call)))
               .thenApply(new DescribeConfigsResponseData()::setResults);
         });
   }
 
   private CompletableFuture<DescribeConfigsResult> describe(
-      DescribeConfigsResource resource, Caller caller) {
+      DescribeConfigsResource resource, Call call) {
     var result =
         new DescribeConfigsResult()
             .setResourceType(resource.resourceType())
@@ -82,8 +78,12 @@ public final class ConfigsApi {
         .thenCompose(
             _ -> {
               TableName table = TableName.parse(resource.resourceName());
-              caller.requireAny(table);
-              return lookups.run(1, () -> services.node().reader().table(table));
+              call.caller().requireAny(table);
+              return lookups.run(
+                  call.session(),
+                  table.toString(),
+                  TableLookups.WAIT_MS,
+                  () -> services.node().reader().table(table));
             })
         .thenApply(_ -> result.setConfigs(configs(resource.configurationKeys())))
         .exceptionally(

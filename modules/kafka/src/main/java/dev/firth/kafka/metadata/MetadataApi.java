@@ -55,13 +55,13 @@ public final class MetadataApi {
   private final OwnerLookups lookups;
   private final int leaderEpoch;
 
-  public MetadataApi(NodeServices services, Brokers brokers, int leaderEpoch) {
+  public MetadataApi(NodeServices services, TableLookups turns, Brokers brokers, int leaderEpoch) {
     this.leaderEpoch = leaderEpoch;
     this.services = services;
     this.brokers = brokers;
     UUID ofStore = UUID.nameUUIDFromBytes(services.node().storage().uri("").getBytes(UTF_8));
     clusterId = TopicIds.of(ofStore).toString();
-    lookups = new OwnerLookups(services.loop(), services.node()::owners);
+    lookups = new OwnerLookups(services.loop(), turns, services.node()::owners);
     ids = new TopicIds(services.loop(), services.node());
   }
 
@@ -125,7 +125,7 @@ public final class MetadataApi {
                         .toList(),
                     untilMs,
                     leaders,
-                    call.answerMemory()))
+                    call))
         .thenApply(
             topics -> {
               MetadataResponseData answer = withBrokers(leaders);
@@ -197,9 +197,12 @@ public final class MetadataApi {
   }
 
   private CompletableFuture<List<MetadataResponseTopic>> describe(
-      List<Asked> all, long untilMs, Set<Broker> leaders, BodyBudget.Claim memory) {
+      List<Asked> all, long untilMs, Set<Broker> leaders, Call call) {
+    BodyBudget.Claim memory = call.answerMemory();
     return Futures.map(all, asked -> asked.name().handle((name, _) -> Optional.ofNullable(name)))
-        .thenApply(names -> lookups.start(names.stream().flatMap(Optional::stream), untilMs))
+        .thenApply(
+            names ->
+                lookups.start(call.session(), names.stream().flatMap(Optional::stream), untilMs))
         .thenCompose(
             owners ->
                 Futures.map(

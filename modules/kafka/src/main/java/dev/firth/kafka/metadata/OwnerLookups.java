@@ -2,7 +2,6 @@ package dev.firth.kafka.metadata;
 
 import dev.firth.cluster.TableOwners;
 import dev.firth.runtime.Futures;
-import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -24,29 +23,42 @@ final class OwnerLookups {
   /** Within the request timeout of 5 s that clients are advised to set. */
   static final long LIMIT_MS = 3_000;
 
-  static final int AT_ONCE = 64;
   private static final int REMEMBERED = 20_000;
 
   private record Seen(CompletableFuture<TableOwners> outcome, long atMs) {}
 
   private final Loop loop;
+  private final TableLookups turns;
   private final Function<TableName, CompletableFuture<TableOwners>> read;
   private final LinkedHashMap<TableName, Seen> seen = new LinkedHashMap<>();
 
-  OwnerLookups(Loop loop, Function<TableName, CompletableFuture<TableOwners>> read) {
+  OwnerLookups(
+      Loop loop, TableLookups turns, Function<TableName, CompletableFuture<TableOwners>> read) {
     this.loop = loop;
+    this.turns = turns;
     this.read = read;
   }
 
   /** Each table's lookup, which ends by {@code untilMs}. The longest unseen go first. */
-  Map<TableName, CompletableFuture<TableOwners>> start(Stream<TableName> names, long untilMs) {
-    Gate turns = new Gate(AT_ONCE);
+  Map<TableName, CompletableFuture<TableOwners>> start(
+      Object connection, Stream<TableName> names, long untilMs) {
+
     Map<TableName, CompletableFuture<TableOwners>> lookups = new HashMap<>();
     for (TableName name :
         names.distinct().sorted(Comparator.comparingLong(this::seenMs)).toList()) {
       CompletableFuture<TableOwners> lookup = new CompletableFuture<>();
       lookups.put(name, lookup);
-      Futures.pipe(turns.run(1, () -> lookup.isDone() ? lookup : readAndRemember(name)), lookup);
+      // One that misses its turn is left to the deadline below.
+      var _ =
+          turns.run(
+              connection,
+              name.toString(),
+              untilMs - loop.nowMs(),
+              () -> {
+                CompletableFuture<TableOwners> outcome = readAndRemember(name);
+                Futures.pipe(outcome, lookup);
+                return outcome;
+              });
     }
     Loop.Timer deadline =
         loop.schedule(untilMs - loop.nowMs(), () -> lookups.forEach(this::fallBack));

@@ -7,8 +7,10 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -24,6 +26,7 @@ final class Apis {
   record Request(RequestHeader header, ApiMessage body, Api<?> api) {}
 
   private final Map<ApiKeys, Api<?>> served = new EnumMap<>(ApiKeys.class);
+  private final Set<ApiKeys> withKeyedLists = EnumSet.noneOf(ApiKeys.class);
   private final Sasl sasl;
 
   Apis(List<Api<?>> apis, Sasl sasl) {
@@ -47,6 +50,9 @@ final class Apis {
       ApiKeys key = header.apiKey();
       ApiMessage body = key.messageType.newRequest();
       if (served.get(key) instanceof Api<?> api && api.serves(header.apiVersion())) {
+        if (withKeyedLists.contains(key)) {
+          KeyedLists.check(key, header.apiVersion(), bytes);
+        }
         body.read(new ChargedReader(bytes, memory.apply(key)), header.apiVersion());
         return new Request(header, body, api);
       } else if (key == ApiKeys.API_VERSIONS) {
@@ -67,6 +73,9 @@ final class Apis {
   private void add(Api<?> api) {
     if (served.put(api.key(), api) != null) {
       throw new IllegalArgumentException(api.key() + " has two handlers");
+    }
+    if (KeyedLists.occurIn(api.key())) {
+      withKeyedLists.add(api.key());
     }
   }
 

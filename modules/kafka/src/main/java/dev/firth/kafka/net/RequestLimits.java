@@ -26,8 +26,11 @@ public final class RequestLimits {
 
   /** Throws if there are too many, which closes the connection. */
   public static <T> void check(Collection<T> topics, Function<T, List<?>> partitions) {
-    if (topics.size() > MAX_TOPICS
-        || topics.stream().map(partitions).mapToInt(List::size).sum() > MAX_PARTITIONS) {
+    check(topics.size(), topics.stream().map(partitions).mapToInt(List::size).sum());
+  }
+
+  static void check(long topics, long partitions) {
+    if (topics > MAX_TOPICS || partitions > MAX_PARTITIONS) {
       throw new FirthException(
           ErrorCode.TOO_LARGE,
           "A request may name at most %d topics and %d partitions"

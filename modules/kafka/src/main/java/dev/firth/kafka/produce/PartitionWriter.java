@@ -24,6 +24,7 @@ import dev.firth.wire.UnaskedWindow;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Takes one connection's batches for one partition to their owner, in order. A batch is submitted
@@ -39,6 +40,7 @@ final class PartitionWriter {
   private final Session session;
   private final TableName table;
   private final int partition;
+  private final Supplier<CompletableFuture<?>> lookUp;
   private final Allowance allowance;
   private final EarlierBatches earlier = new EarlierBatches();
 
@@ -58,7 +60,13 @@ final class PartitionWriter {
   private int buckets;
 
   PartitionWriter(
-      Intake intake, Redirects redirects, Session session, TableName table, int partition) {
+      Intake intake,
+      Redirects redirects,
+      Session session,
+      TableName table,
+      int partition,
+      Supplier<CompletableFuture<?>> lookUp) {
+    this.lookUp = lookUp;
     this.intake = intake;
     this.redirects = redirects;
     this.session = session;
@@ -166,8 +174,9 @@ final class PartitionWriter {
       CompletableFuture<Long> answer,
       Consumer<Throwable> fail) {
     int sentBytes = batch.body().remaining();
-    return new BatchConverter(intake, call, table, partition, batch, heard)
-        .convert()
+    return (buckets == 0 ? lookUp.get() : Futures.done())
+        .thenCompose(
+            _ -> new BatchConverter(intake, call, table, partition, batch, heard).convert())
         .exceptionallyCompose(
             error ->
                 (isRetriable(Futures.cause(error))

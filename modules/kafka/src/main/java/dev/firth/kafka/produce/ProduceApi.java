@@ -5,11 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.firth.cluster.follow.Restores;
 import dev.firth.kafka.metadata.Brokers;
 import dev.firth.kafka.metadata.Redirects;
+import dev.firth.kafka.metadata.TableLookups;
 import dev.firth.kafka.net.Api;
 import dev.firth.kafka.net.Call;
 import dev.firth.kafka.net.RequestLimits;
 import dev.firth.kafka.net.Session;
+import dev.firth.node.Node;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Loop;
 import dev.firth.runtime.api.Access;
 import dev.firth.server.NodeServices;
 import dev.firth.server.ingest.Intake;
@@ -63,12 +66,19 @@ public final class ProduceApi {
     final Set<ErrorCode> warned = EnumSet.noneOf(ErrorCode.class);
   }
 
+  private final Loop loop;
+  private final Node node;
+  private final TableLookups lookups;
   private final Intake intake;
   private final Redirects redirects;
   private final boolean restored;
   private final SecureRandom producerIds = new SecureRandom();
 
-  public ProduceApi(NodeServices services, Brokers brokers, Restores restores) {
+  public ProduceApi(
+      NodeServices services, TableLookups lookups, Brokers brokers, Restores restores) {
+    this.lookups = lookups;
+    loop = services.loop();
+    node = services.node();
     restored = restores.epoch() > 0;
     intake = services.intake();
     redirects = new Redirects(services, brokers);
@@ -95,7 +105,7 @@ public final class ProduceApi {
   }
 
   private CompletableFuture<ProduceResponseData> produce(ProduceRequestData request, Call call) {
-    RequestLimits.check(request.topicData(), ProduceRequestData.TopicProduceData::partitionData);
+
     request.topicData().forEach(topic -> RequestLimits.checkName(topic.name()));
     requireDistinctPartitions(request);
     Map<Partition, PartitionWriter> writers = stateOf(call.session()).writers;
@@ -112,6 +122,19 @@ public final class ProduceApi {
       }
     }
     return exchange.finish().thenApply(_ -> response);
+  }
+
+  /** Makes the node know a table. It completes on the connection's thread. */
+  private CompletableFuture<?> lookUp(Session session, TableName table) {
+    return Futures.enter(
+            loop::admit,
+            () ->
+                lookups.run(
+                    session,
+                    table.toString(),
+                    TableLookups.WAIT_MS,
+                    () -> node.writes().table(table)))
+        .whenCompleteAsync((_, _) -> {}, session.executor());
   }
 
   /** Clients send a partition one batch in a request, and could not tell two answers apart. */
@@ -180,7 +203,14 @@ public final class ProduceApi {
             .writers
             .computeIfAbsent(
                 new Partition(topic, data.index()),
-                _ -> new PartitionWriter(intake, redirects, session, table, data.index()))
+                _ ->
+                    new PartitionWriter(
+                        intake,
+                        redirects,
+                        session,
+                        table,
+                        data.index(),
+                        () -> lookUp(session, table)))
             .append(batch, call);
       } catch (FirthException refusal) {
         return CompletableFuture.failedFuture(refusal);

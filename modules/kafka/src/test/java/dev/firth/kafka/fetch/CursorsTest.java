@@ -42,7 +42,8 @@ class CursorsTest {
   private final BodyBudget budget = new BodyBudget(1 << 30, loop::nowMs);
   private final List<Read> reads = new ArrayList<>();
   private final Cursors cursors =
-      new Cursors(loop, new Reader(), budget, "", "", _ -> new CompletableFuture<>());
+      new Cursors(
+          loop, new Reader(), new Reader()::table, budget, "", "", _ -> new CompletableFuture<>());
   private TableRef ref = new TableRef(UUID.randomUUID(), NAME);
   private int buckets = 100;
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Member;
 import dev.firth.cluster.follow.Restores;
+import dev.firth.kafka.metadata.TableLookups;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Storage;
@@ -37,7 +38,7 @@ final class SimulatedNode implements Loop, ClusterView {
     this.port = port;
     store = new FaultyStore(cluster.store, cluster.loop, this);
     storage = new Storage(this, store);
-    groups = new Groups(this, storage, this);
+    groups = new Groups(this, storage, new TableLookups(this), this);
   }
 
   void pause() {

@@ -19,17 +19,21 @@ class OwnerLookupsTest {
     var lookups =
         new OwnerLookups(
             loop,
+            new TableLookups(loop),
             name ->
                 loop.sleep(OwnerLookups.LIMIT_MS / 2 - 1)
                     .thenApply(
                         _ -> new TableOwners(new TableRef(UUID.randomUUID(), name), List.of())));
     List<TableName> names =
-        IntStream.range(0, 5 * OwnerLookups.AT_ONCE)
+        IntStream.range(0, 5 * TableLookups.AT_ONCE_FOR_EACH)
             .mapToObj(n -> new TableName("t", "t" + n))
             .toList();
 
-    for (int expected : List.of(2 * OwnerLookups.AT_ONCE, names.size())) {
-      var found = lookups.start(names.stream(), loop.nowMs() + OwnerLookups.LIMIT_MS).values();
+    for (int expected : List.of(2 * TableLookups.AT_ONCE_FOR_EACH, names.size())) {
+      var found =
+          lookups
+              .start("connection", names.stream(), loop.nowMs() + OwnerLookups.LIMIT_MS)
+              .values();
       loop.advance(OwnerLookups.LIMIT_MS);
       assertThat(found)
           .allMatch(CompletableFuture::isDone)

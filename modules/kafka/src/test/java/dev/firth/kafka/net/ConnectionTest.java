@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -38,7 +39,6 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Framing, order and limits, on a channel without a socket. */
 class ConnectionTest {
@@ -107,18 +107,55 @@ class ConnectionTest {
     assertThat(calls).hasSize(1);
   }
 
-  /** The names differ here, because a list of equal ones would keep the thread for minutes. */
   @Test
-  @ExpectedToFail(
-      value = "Kafka's classes build a request's hash tables before its topics can be counted",
-      withExceptions = AssertionError.class)
-  void aListOfTooManyTopicsIsRefusedWhileItIsParsed() {
-    var create = new CreateTopicsRequestData();
-    for (int i = 0; i < 2 * RequestLimits.MAX_TOPICS; i++) {
-      create.topics().add(new CreateTopicsRequestData.CreatableTopic().setName("test.t" + i));
+  void listsThatWouldFillHashTablesSlowlyAreRefusedBeforeTheyAreParsed() {
+    int repeats = KeyedLists.MAX_REPEATS + 2;
+    // "Aa" and "BB" have the same hash.
+    IntFunction<String> colliding =
+        i -> Integer.toBinaryString(256 + i).replace("0", "Aa").replace("1", "BB");
+    for (ByteBuf bad :
+        List.of(
+            createTopics(RequestLimits.MAX_TOPICS + 1, i -> "t.t" + i, 0, i -> ""),
+            createTopics(repeats, _ -> "t.t", 0, i -> ""),
+            createTopics(repeats, colliding, 0, i -> ""),
+            createTopics(1, _ -> "t.t", repeats, _ -> "setting"),
+            createTopics(100, i -> "t.t" + i, 100, i -> "setting" + i),
+            produceTo(repeats, colliding))) {
+      channel = connect(null);
+      channel.writeInbound(bad);
+      assertThat(channel.isOpen()).isFalse();
     }
-    channel.writeInbound(request(create, 2, 0));
     assertThat(calls).isEmpty();
+
+    channel = connect(null);
+    channel.writeInbound(produceTo(RequestLimits.MAX_TOPICS, i -> "t.t" + i));
+    answer(0);
+    channel.writeInbound(
+        createTopics(RequestLimits.MAX_TOPICS, i -> "t.t" + i, 2, i -> "setting" + i));
+    assertThat(calls).hasSize(2);
+  }
+
+  private static ByteBuf createTopics(
+      int topics, IntFunction<String> name, int settings, IntFunction<String> setting) {
+    var create = new CreateTopicsRequestData();
+    for (int i = 0; i < topics; i++) {
+      var topic = new CreateTopicsRequestData.CreatableTopic().setName(name.apply(i));
+      for (int j = 0; j < settings; j++) {
+        topic
+            .configs()
+            .add(new CreateTopicsRequestData.CreatableTopicConfig().setName(setting.apply(j)));
+      }
+      create.topics().add(topic);
+    }
+    return request(create, 2, 0);
+  }
+
+  private static ByteBuf produceTo(int topics, IntFunction<String> name) {
+    var produce = new ProduceRequestData();
+    for (int i = 0; i < topics; i++) {
+      produce.topicData().add(new ProduceRequestData.TopicProduceData().setName(name.apply(i)));
+    }
+    return request(produce, 8, 0);
   }
 
   @Test
