@@ -172,6 +172,11 @@ public final class Node {
     return clock.wallMs();
   }
 
+  /** See {@link ClusterClock#steadyForMs}. */
+  public long clockSteadyForMs() {
+    return clock.steadyForMs();
+  }
+
   /** How much of the node its load takes, from 0 to 1. */
   public double fullness() {
     return cluster.fullness();

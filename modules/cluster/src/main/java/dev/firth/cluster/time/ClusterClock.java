@@ -115,6 +115,14 @@ public final class ClusterClock {
     hear(told);
   }
 
+  /** For how long the time of day has gone without a correction. The first setting makes none. */
+  public long steadyForMs() {
+    Time now = time();
+    return now.setting().number() <= 1
+        ? Long.MAX_VALUE
+        : Math.max(0, now.baseMs() - now.setting().fromMs());
+  }
+
   /** Whether the time is about to be set back at one stroke. */
   public boolean stepsBackSoon() {
     Time now = time();

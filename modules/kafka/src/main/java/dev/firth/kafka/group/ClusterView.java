@@ -14,6 +14,9 @@ interface ClusterView {
   /** The time of day that all nodes share. */
   long wallMs();
 
+  /** For how long that time has gone without a correction. */
+  long clockSteadyForMs();
+
   Restores restores();
 
   /** The nodes that seem well and have a Kafka port. */

@@ -46,11 +46,15 @@ final class CommitOrder {
   private Last deletion = new Last(NO_LINK, NEVER, NEVER, NEVER);
   private @Nullable Long rewoundWallMs;
 
-  /** Goes on from a record that has just been loaded. */
-  CommitOrder(GroupRecord record, long nowMs, LongSupplier wallMs) {
+  /**
+   * Goes on from a record that has just been loaded. A correction of the time of day falsifies
+   * ages, so nothing counts as older than the last one, which was {@code steadyForMs} ago.
+   */
+  CommitOrder(GroupRecord record, long nowMs, LongSupplier wallMs, long steadyForMs) {
     this.wallMs = wallMs;
     rewoundWallMs = record.state().rewoundMs();
-    LongUnaryOperator latest = ms -> nowMs - Math.max(0, wallMs.getAsLong() - ms - CLOCK_ERROR_MS);
+    LongUnaryOperator latest =
+        ms -> nowMs - Math.clamp(wallMs.getAsLong() - ms - CLOCK_ERROR_MS, 0, steadyForMs);
     long storedMs = latest.applyAsLong(record.writtenMs());
     stored =
         new Last(

@@ -72,7 +72,8 @@ final class Coordinator {
             () -> clockMs,
             loop::nonce,
             this::takeRoom,
-            new CommitOrder(loaded.record(), loop.nowMs(), cluster::wallMs));
+            new CommitOrder(
+                loaded.record(), loop.nowMs(), cluster::wallMs, cluster.clockSteadyForMs()));
     stored = new StoredGroup(loop, storage, loaded, cluster, group::save);
     whenOver(
         () ->

@@ -57,7 +57,7 @@ final class Group {
         () -> 0,
         () -> "",
         (_, _) -> {},
-        new CommitOrder(GroupRecord.ABSENT, 0, () -> 0));
+        new CommitOrder(GroupRecord.ABSENT, 0, () -> 0, Long.MAX_VALUE));
   }
 
   String id() {

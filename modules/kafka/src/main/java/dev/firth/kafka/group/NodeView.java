@@ -30,6 +30,11 @@ record NodeView(Node node, Restores restores) implements ClusterView {
   }
 
   @Override
+  public long clockSteadyForMs() {
+    return node.clockSteadyForMs();
+  }
+
+  @Override
   public List<Member> candidates() {
     return node.healthy().stream().filter(member -> member.kafka() != null).toList();
   }

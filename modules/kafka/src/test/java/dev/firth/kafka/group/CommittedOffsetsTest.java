@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CommittedOffsetsTest extends GroupStories {
   private static final String KEY = "groups/alerts.json";
@@ -143,20 +142,29 @@ class CommittedOffsetsTest extends GroupStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Two jumps that cancel out age the stored commit, and not the connection",
-      withExceptions = AssertionError.class)
   void aLateCommitUndoesNothingThoughTheClockHasJumpedBackAndAhead() {
     requireLateCommitRefused(-600_000, 0);
+  }
+
+  @Test
+  void aToolThatConnectsAfterACorrectionOfTheClockRewindsAnIdleGroupAtOnce() {
+    accept(commit(0, 9));
+    failOver();
+    node.setClock(600_000);
+    loop.advance(1_000);
+    Sender.Link tool = connect();
+    loop.advance(1_000);
+    assertThat(cluster.offsets(node, 0)).containsExactly(9L);
+    assertThat(over(tool, commit(0, 7))).isEqualTo(Errors.NONE);
   }
 
   private void requireLateCommitRefused(long errorAtCommitMs, long errorLaterMs) {
     Session session = Sessions.open(() -> node.wallMs());
     Sender.Link abandoned = connect();
-    node.clockErrorMs = errorAtCommitMs;
+    node.setClock(errorAtCommitMs);
     assertThat(over(connect(), commit(0, 9))).isEqualTo(Errors.NONE);
     failOver();
-    node.clockErrorMs = errorLaterMs;
+    node.setClock(errorLaterMs);
     assertThat(cluster.offsets(node, 0)).containsExactly(9L);
 
     Sender.Link late = abandoned.openedAt(loop.nowMs() - session.ageMs());

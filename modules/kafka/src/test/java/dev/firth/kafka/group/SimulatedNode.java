@@ -12,6 +12,7 @@ import dev.firth.wire.FirthException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -31,6 +32,7 @@ final class SimulatedNode implements Loop, ClusterView {
   private final SimulatedCluster cluster;
   private final List<Runnable> held = new ArrayList<>();
   private boolean paused;
+  private OptionalLong clockSetMs = OptionalLong.empty();
   private int life;
 
   SimulatedNode(SimulatedCluster cluster, int port) {
@@ -148,6 +150,16 @@ final class SimulatedNode implements Loop, ClusterView {
   @Override
   public long wallMs() {
     return cluster.loop.wallMs() + clockErrorMs;
+  }
+
+  void setClock(long errorMs) {
+    clockErrorMs = errorMs;
+    clockSetMs = OptionalLong.of(nowMs());
+  }
+
+  @Override
+  public long clockSteadyForMs() {
+    return clockSetMs.isPresent() ? nowMs() - clockSetMs.getAsLong() : Long.MAX_VALUE;
   }
 
   @Override
