@@ -25,8 +25,11 @@ public interface BucketIds {
    */
   CompletableFuture<Long> highestNumber(String id);
 
-  /** The digests under the {@code count} highest numbers of this ID's writer, highest first. */
-  CompletableFuture<List<Digest>> lastDigests(String id, int count);
+  /**
+   * The digests of the batches whose answers the Kafka producer of this ID may lack, highest first.
+   * Those are its last ones, and the last before each recent change of connection in their epoch.
+   */
+  CompletableFuture<List<Digest>> lastDigests(String id);
 
   /**
    * Keeps what is known of an ID until the action that this returns is run. A write that waits

@@ -9,9 +9,11 @@ import dev.firth.wire.Home;
 import dev.firth.wire.ProducerIds;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,24 +51,52 @@ class ProducerIdsTest {
     Rig rig = new Rig(1, 1, budget);
     Random random = new Random(1);
     Map<String, List<Long>> numbers = new HashMap<>();
+    Set<String> resumed = new HashSet<>();
+    Map<String, Long> digests = new HashMap<>();
     for (int round = 0; round < 30; round++) {
       for (int i = 0; i < 300; i++) {
-        String writer = "w" + random.nextInt(random.nextBoolean() ? 3 : 100);
+        String writer = " /kafka//" + random.nextInt(random.nextBoolean() ? 3 : 100) + "@0";
         List<Long> its = numbers.computeIfAbsent(writer, _ -> new ArrayList<>());
         its.addFirst((its.isEmpty() ? 0 : its.getFirst()) + random.nextInt(1, 4));
-        rig.write(0, writer + ":" + its.getFirst(), its.getFirst());
+        String id = writer + ":" + its.getFirst();
+        if (random.nextInt(20) == 0) {
+          resumed.add(id);
+          rig.write(0, ProducerIds.resumptionId(id), 1);
+        }
+        rig.write(0, id, its.getFirst());
+        digests.put(id, ((Sighting.Recent) rig.buckets.getFirst().recall(id)).digest());
       }
       numbers.forEach(
           (writer, its) ->
-              assertThat(rig.loop.await(rig.buckets.getFirst().lastDigests(writer + ":1", 5)))
+              assertThat(rig.loop.await(rig.buckets.getFirst().lastDigests(writer + ":1")))
                   .map(Digest::value)
-                  .isEqualTo(its.stream().limit(5).toList()));
+                  .isEqualTo(
+                      lastOfEachConnection(writer, its, resumed).stream()
+                          .map(digests::get)
+                          .toList()));
       List<IdSnapshot> snapshots = rig.checkpoint();
       if (round % 7 == 6) {
         rig.loop.advance(3_600_000);
         rig.takeOver(snapshots);
       }
     }
+  }
+
+  private static List<String> lastOfEachConnection(
+      String writer, List<Long> highestFirst, Set<String> resumed) {
+    List<String> last = new ArrayList<>();
+    int taken = 0;
+    int earlier = 0;
+    for (long number : highestFirst) {
+      String id = writer + ":" + number;
+      if (taken++ < ProducerIds.MOST_UNANSWERED) {
+        last.add(id);
+      }
+      if (resumed.contains(id) && earlier++ < ProducerIds.EARLIER_CONNECTIONS) {
+        taken = 0;
+      }
+    }
+    return last;
   }
 
   @Test

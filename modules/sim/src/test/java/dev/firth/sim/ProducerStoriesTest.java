@@ -62,6 +62,6 @@ class ProducerStoriesTest {
     row.putInt((int) ~write.value(0));
     return new Share(story.table.ref(), 0, id, Place.ALONE, 0, 1, row.bytes())
         .named(id, 1)
-        .withBatch(new ProducerBatch(1, 0, ByteBuffer.allocate(0)));
+        .withBatch(new ProducerBatch(1, 0, false, ByteBuffer.allocate(0)));
   }
 }

@@ -230,6 +230,7 @@ public final class Frames {
     if (ProducerIds.isSequenced(share.id())) {
       out.putLong(share.digest()).putLong(share.batch().hash());
       out.putLong(share.batch().answeredThrough());
+      Counts.put(out, share.batch().resumes() ? 1 : 0);
       Counts.put(out, share.batch().recordHashes().remaining() / Long.BYTES);
       out.put(share.batch().recordHashes().duplicate());
     }
@@ -295,13 +296,14 @@ public final class Frames {
     }
     long hash = frame.getLong();
     long answeredThrough = frame.getLong();
+    boolean resumes = Counts.getInt(frame) != 0;
     int count = Counts.getInt(frame);
     if (count > frame.remaining() / Long.BYTES) {
       throw invalid("The frame is cut short");
     }
     byte[] hashes = new byte[count * Long.BYTES];
     frame.get(hashes);
-    return new ProducerBatch(hash, answeredThrough, ByteBuffer.wrap(hashes));
+    return new ProducerBatch(hash, answeredThrough, resumes, ByteBuffer.wrap(hashes));
   }
 
   /** Refuses a share that an older client has split from its write, or may have. */

@@ -11,13 +11,18 @@ package dev.firth.wire;
  */
 public final class ProducerIds {
   /**
-   * Kafka's protocol lets an idempotent producer have so many unanswered batches in a partition.
+   * Kafka's protocol lets an idempotent producer have so many unanswered batches for a partition on
+   * each connection.
    */
   public static final int MOST_UNANSWERED = 5;
+
+  /** How many of a producer's earlier connections are taken to have unanswered batches. */
+  public static final int EARLIER_CONNECTIONS = 16;
 
   private static final String ANY = " /kafka";
   private static final String SEQUENCED = ANY + "/";
   private static final String HASH = ANY + "#";
+  private static final String RESUMPTION = ANY + "^";
   private static final int SEQUENCE_BITS = 48;
   private static final long SEQUENCE_MASK = (1L << SEQUENCE_BITS) - 1;
 
@@ -44,6 +49,11 @@ public final class ProducerIds {
   /** The ID of the claim that keeps the whole hash of an idempotent producer's batch. */
   public static String hashId(String batchId) {
     return HASH + batchId.substring(SEQUENCED.length());
+  }
+
+  /** The ID of the claim which says that a batch {@linkplain ProducerBatch#resumes resumes}. */
+  public static String resumptionId(String batchId) {
+    return RESUMPTION + batchId.substring(SEQUENCED.length());
   }
 
   /** An ID that a node makes up for the batch of a producer that is not idempotent. */

@@ -96,19 +96,21 @@ final class Producers {
       Runnable beforeLogging =
           () -> {
             remember(writer, completedFuture(number));
-            logHash(batch);
+            // A batch's own digest comes almost wholly from its last record.
+            logClaim(batch, ProducerIds.hashId(batch.id()));
+            if (batch.batch().resumes()) {
+              logClaim(batch, ProducerIds.resumptionId(batch.id()));
+            }
           };
       return bucket.logNew(batch, beforeLogging, callback);
     }
     return null;
   }
 
-  /** A batch's own digest comes almost wholly from its last record, so a claim keeps the rest. */
-  private void logHash(Share batch) {
+  /** Logs the batch's whole hash under another ID, without rows. */
+  private void logClaim(Share batch, String id) {
     Share claim =
-        batch
-            .part(batch.bucket(), 0, ByteBuffer.allocate(0))
-            .named(ProducerIds.hashId(batch.id()), batch.batch().hash());
+        batch.part(batch.bucket(), 0, ByteBuffer.allocate(0)).named(id, batch.batch().hash());
     table.settlement.append(bucket, claim, 0, _ -> {});
   }
 
@@ -151,7 +153,7 @@ final class Producers {
     Cached known = requireNonNull(cache.get(writer));
     CompletableFuture<List<Digest>> digests = known.digests();
     if (digests == null || digests.isCompletedExceptionally()) {
-      digests = bucket.ids().lastDigests(id, ProducerIds.MOST_UNANSWERED);
+      digests = bucket.ids().lastDigests(id);
       cache.putLast(writer, new Cached(known.highest(), digests, table.context().loop().nowMs()));
     }
     return digests;

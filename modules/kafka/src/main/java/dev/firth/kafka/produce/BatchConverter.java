@@ -57,10 +57,15 @@ final class BatchConverter {
   private final int partition;
   private final Batch batch;
   private final String id;
-  private final long heard;
+  private final EarlierBatches.Heard heard;
 
   BatchConverter(
-      Intake intake, Call call, TableName table, int partition, Batch batch, long heard) {
+      Intake intake,
+      Call call,
+      TableName table,
+      int partition,
+      Batch batch,
+      EarlierBatches.Heard heard) {
 
     this.intake = intake;
     this.call = call;
@@ -162,7 +167,10 @@ final class BatchConverter {
       throw new FirthException(
           ErrorCode.TOO_LARGE, "A batch may hold at most " + Limits.WRITE_BYTES + " bytes");
     }
-    return new Converted(write, records.digest(), new ProducerBatch(records.hash(), heard, hashes));
+    return new Converted(
+        write,
+        records.digest(),
+        new ProducerBatch(records.hash(), heard.through(), heard.resumes(), hashes));
   }
 
   private CompletableFuture<Converted> addColumns(Records records, Target target, Sent sent) {

@@ -2,6 +2,7 @@ package dev.firth.kafka.produce;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.firth.wire.ProducerBatch;
 import dev.firth.wire.ProducerIds;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,18 +18,33 @@ final class EarlierBatches {
   /** Sequence numbers wrap at 2^31, so a longer step forward is a step back. */
   private static final int LONGEST_STEP = 1 << 30;
 
+  /** See {@link ProducerBatch#answeredThrough} and {@link ProducerBatch#resumes}. */
+  record Heard(long through, boolean resumes) {}
+
   private Batch.@Nullable Start last;
   private int lastCount;
+  private boolean lastResumes;
   private CompletableFuture<Boolean> knownThroughLast = completedFuture(false);
 
   /**
-   * How far the producer has heard its answers, as a {@linkplain ProducerIds number} or 0. Ask this
-   * before noting the batch. An acknowledgement shows nothing, as it may be lost or ignored.
+   * How far the producer has heard its answers. Ask this before noting the batch. An
+   * acknowledgement shows nothing, as it may be lost or ignored.
    */
-  long heardBefore(Batch.Start batch) {
-    return batch.sequence() != 0 && goesBack(batch)
-        ? ProducerIds.number(batch.epoch(), batch.sequence())
-        : 0;
+  Heard heardBefore(Batch.Start batch) {
+    long through =
+        batch.sequence() != 0 && goesBack(batch)
+            ? ProducerIds.number(batch.epoch(), batch.sequence())
+            : 0;
+    return new Heard(through, resumes(batch));
+  }
+
+  /** Whether the batch before this one may be unanswered on another connection. */
+  private boolean resumes(Batch.Start batch) {
+    int step = stepTo(batch);
+    if (step == 0) {
+      return lastResumes;
+    }
+    return step < 0 ? batch.sequence() != 0 : step != lastCount && !goesBack(batch);
   }
 
   /** A producer that goes back begins with its first unanswered batch. */
@@ -46,6 +62,7 @@ final class EarlierBatches {
   CompletableFuture<Boolean> areKnownBefore(
       Batch.Start batch, int count, CompletableFuture<Boolean> answeredForGood) {
     CompletableFuture<Boolean> known = areKnownBefore(batch);
+    lastResumes = resumes(batch);
     last = batch;
     lastCount = count;
     knownThroughLast = known.thenCombine(answeredForGood, Boolean::logicalAnd);

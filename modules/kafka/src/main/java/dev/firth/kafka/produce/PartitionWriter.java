@@ -88,7 +88,7 @@ final class PartitionWriter {
     CompletableFuture<Long> previous = lastAnswer.isDone() ? completedFuture(0L) : lastAnswer;
     CompletableFuture<Long> answer = new CompletableFuture<>();
     lastAnswer = answer;
-    long heard = earlier.heardBefore(batch.start());
+    EarlierBatches.Heard heard = earlier.heardBefore(batch.start());
     Consumer<Throwable> fail = failing(batch, answer);
     // The client will send the earlier batch again, and this one must not overtake it.
     Futures.on(
@@ -168,7 +168,7 @@ final class PartitionWriter {
 
   private CompletableFuture<Void> take(
       Batch batch,
-      long heard,
+      EarlierBatches.Heard heard,
       Call call,
       long arrivedMs,
       CompletableFuture<Long> answer,

@@ -108,18 +108,24 @@ class ProduceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new epoch is compared with five batches, which is one connection's limit",
-      withExceptions = AssertionError.class)
   void aRecordIsNotDoubledThoughANewLeaderHasTakenManyBatchesSince() throws Exception {
     String topic = "test.led";
-    cluster.createTable(topic, "n int", BY_PRODUCER);
-    for (int n = 0; n < 6; n++) {
-      assertThat(offsetOf(Math.min(n, 1), topic, batch(0, n, numbered(n, n + 1)))).isEqualTo(n);
+    try (KafkaCluster single = new KafkaCluster(1);
+        Socket first = connect(single, 0);
+        Socket second = connect(single, 0);
+        Socket third = connect(single, 0)) {
+      single.createTable(topic, "n int", BY_PRODUCER);
+      List<Socket> leaders = List.of(first, second, first, third);
+      for (int n = 0; n < 40; n++) {
+        assertThat(send(leaders.get(n / 10), topic, batch(0, n, numbered(n, n + 1))).baseOffset())
+            .isEqualTo(n);
+      }
+      for (int n : List.of(5, 9, 15, 19, 25, 29, 35, 39)) {
+        assertThat(send(third, topic, batch(n, 0, numbered(n, n + 1))).errorMessage())
+            .contains("may be stored");
+      }
+      assertThat(send(third, topic, batch(40, 0, numbered(40, 41))).baseOffset()).isEqualTo(40);
     }
-
-    assertThat(errorOf(1, topic, batch(1, 0, numbered(0, 1))))
-        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
   }
 
   @Test
@@ -374,7 +380,11 @@ class ProduceTest {
   }
 
   private static Socket connect(int node) throws IOException {
-    return new Socket(InetAddress.getLoopbackAddress(), cluster.kafkaPort(node));
+    return connect(cluster, node);
+  }
+
+  private static Socket connect(KafkaCluster to, int node) throws IOException {
+    return new Socket(InetAddress.getLoopbackAddress(), to.kafkaPort(node));
   }
 
   private static PartitionProduceResponse sendOnce(Socket socket, String topic, MemoryRecords batch)

@@ -208,7 +208,7 @@ final class ProducerPartition {
     return new Share(table.ref(), bucket, id, Place.ALONE, layout.schemaId(), rowCount, rows)
         .on(new Basis(layout.revision(), layout.spec().specId(), Basis.Claim.NEW))
         .named(id, digest)
-        .withBatch(new ProducerBatch(digest, 0, ByteBuffer.allocate(0)));
+        .withBatch(new ProducerBatch(digest, 0, false, ByteBuffer.allocate(0)));
   }
 
   private void submit(Share share, String to, Consumer<Answer> then) {
