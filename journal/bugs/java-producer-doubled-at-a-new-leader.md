@@ -10,7 +10,20 @@ Trusting only a connection that has seen all earlier batches would have mended t
 
 **Cost:** after a failed record, Java's producer too gets "may be stored" for a new record that equals a recent one to the millisecond.
 
-**Still open,** by reading only: the check covers five batches, and a new leader can take more while the old one's are unanswered.
-A node could answer "retry" to each connection's first batch, since a producer retries only its oldest one. That would make every reconnect an error, and KafkaJS reorders concurrent sends at each error. It was not built.
+**Test:** `ProduceTest.noClientStoresAnAcknowledgedRecordAgainInANewEpoch`.
 
-**Tests:** `ProduceTest.noClientStoresAnAcknowledgedRecordAgainInANewEpoch`. `aRecordIsNotDoubledThoughANewLeaderHasTakenManyBatchesSince` is expected to fail.
+## After five more batches
+
+The check covered a producer's last five batches. But five is the limit of one connection, and a new leader can take any number while the old one's are unanswered.
+
+**Fix:** a batch that does not follow the last one on its connection is logged with a second claim. A new epoch is also compared with the five batches before each of the last 16 such claims of its epoch.
+Any error makes a producer go back to its oldest unanswered batch. So to pass that bound, its partition would have to change connections 17 times, without one error, while a request stays unanswered.
+
+| Option, not built | Why not |
+|---|---|
+| Answer "retry" to each connection's first batch | Every reconnect would be an error, and every failover would take one more backoff |
+| Compare with all of the epoch's batches | It would read the store for each, and refuse every record that ever had an equal |
+
+**Cost:** one claim for each reconnect and partition. A new epoch looks up as many as 85 batches, in place of 5, and a new record that equals the last of any of them gets "may be stored".
+
+**Tests:** `ProduceTest.aRecordIsNotDoubledThoughANewLeaderHasTakenManyBatchesSince`, and `ProducerIdsTest` through merges and takeovers.

@@ -5,17 +5,13 @@ With 120 connections and a stalled store, Fetch made writes wait 32 s and Metada
 
 **Cause:** each name costs a read of a head. Those reads share the pool of 1,024 connections with the log, and nothing limited them across requests.
 
-## Fixed for DescribeConfigs
+**Fix:** every call that names topics looks them up through `TableLookups`. That includes Produce and the calls of groups, which had the same fault. A node looks up 256 tables at once, and 64 for each connection. Connections take turns, and a lookup whose turn does not come in time fails with an error that clients retry.
 
-All of a node's DescribeConfigs share one gate of 64 lookups. In one run of the same flood, writes waited 0.3 s.
+| Earlier version | What was wrong |
+|---|---|
+| One queue for all, built for DescribeConfigs | Ordinary clients would wait behind a flood. Fetch's lookups outlive their request, so the queue had no bound. |
+| A connection's limit counts lookups, not tables | Pipelined commits of one table no longer shared their swaps. `CommittedOffsetsTest` caught that. |
 
-**Cost:** 2,000 topics take 32 rounds of reads, and a tool's request waits behind those of others. A waiting request keeps its memory for that long.
+**Cost:** 2,000 topics take 32 rounds of reads. A connection's first batch for each partition makes one more trip to the loop.
 
-**Test:** `WideRequestsTest.describeConfigsReadsFewTablesAtOnce`, which counted 2,000 reads before the fix.
-
-## Open for Fetch and Metadata
-
-No fix was tried. With the same gate, ordinary clients would wait behind a flood. Fetch's lookups also outlive their request, so their queue would need a bound, and Metadata's deadline of 3 s would pass in the queue.
-They need turns by connection. By the code, ListOffsets and OffsetForLeaderEpoch have no gate either.
-
-**Tests, expected to fail:** `WideRequestsTest.fetchesLeaveConnectionsToTheStoreForTheLog` and `metadataLeavesConnectionsToTheStoreForTheLog`. Each counts 1,024 unanswered reads.
+**Tests:** `WideRequestsTest.lookupsLeaveConnectionsToTheStoreForTheLog` for seven calls, and `TableLookupsTest` for the turns.

@@ -1,16 +1,24 @@
-# A request that repeats one topic's name hangs an I/O thread
+# A request that repeated one topic's name hung an I/O thread
 
-**Open. Found by** the test of floods. 0.4.0 has it too. Two clients sent a CreateTopics of 1 MB with one name 60,000 times. In three runs of three, no write was acknowledged until the test gave up, 35 s after they had left.
+**Found by** the test of floods. 0.4.0 has it too. Two clients sent a CreateTopics of 1 MB with one name 60,000 times. In three runs of three, no write was acknowledged until the test gave up, 35 s after they had left.
 
-**Cause:** Kafka's classes read the topics into a hash table, in which equal names collide. The thread was in `ImplicitLinkedHashCollection.reseat`, under `Apis.parse`. That is before any handler can count the topics, and CreateTopics' handler does not count them.
-Other requests with keyed lists are read in the same way, and were not tried.
+**Cause:** Kafka's classes read some lists into hash tables, which take cubic time to grow if their keys collide. That is before any handler can count the topics. Produce, JoinGroup, OffsetDelete and OffsetForLeaderEpoch have such lists too.
 
-No fix was built. These were considered:
+| Topics | Parsing, with different names | With one name |
+|---|---|---|
+| 1,000 to 2,000 | 13 ms | 1.4 s |
+| 4,000 | 18 ms | 12.9 s |
 
-| Option | Verdict |
+**Fix:** `KeyedLists` walks these five requests by Kafka's own schemas before they are parsed. It refuses over 2,000 topics, over 8,192 entries within them, and a list in which over 100 keys repeat an earlier one's hash. CreateTopics had no limit at all.
+
+| Option, not built | Why not |
 |---|---|
 | Refuse repeated names in the handler | It comes after the parsing |
-| Limit the fields that `ChargedReader` counts | It cannot tell a topic from a partition, and a limit that admits 8,192 partitions admits thousands of names |
-| Walk each request's schema first, and check its keyed lists | This would cover every request, but it is a second parser on the path of every Produce |
+| Count strings in `ChargedReader` | It cannot tell a topic from a setting, which every topic may repeat |
+| Limit the parser's CPU time | The slow step is one call, and a cold node takes 39 ms for a good request |
 
-**Test, expected to fail:** `ConnectionTest.aListOfTooManyTopicsIsRefusedWhileItIsParsed`. It shows that a list of 4,000 topics is built whole. Its names differ, so that it leaves no thread spinning, and so it does not show the hang itself.
+**Cost:** a Produce's topic names are decoded twice. Its records are skipped.
+
+**Still open,** by reading: different hashes that are chosen to fall in one slot pass the check. The limits bound that to nine lists of 1,000, or about 13 s by the table above. Refusing them would take a copy of Kafka's private rule for the tables' sizes.
+
+**Tests:** `ConnectionTest.listsThatWouldFillHashTablesSlowlyAreRefusedBeforeTheyAreParsed`. `keysThatAreChosenToShareASlotAreRefused` is expected to fail.

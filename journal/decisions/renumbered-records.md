@@ -1,6 +1,6 @@
 # One set of rules for every Kafka producer's new epoch
 
-After a record fails, a producer begins a new epoch and numbers its unanswered records from 0, though some may be logged. Kafka doubles those. Firth compares the epoch's first batch with the last records of the producer's five latest batches.
+After a record fails, a producer begins a new epoch and numbers its unanswered records from 0, though some may be logged. Kafka doubles those. Firth compares the epoch's first batch with the last records of the producer's five latest batches on each connection.
 In 0.4.0 a match stopped librdkafka for good, and Java's producer was not checked. Each choice was a bug, so the rules were made again together, from both clients' source.
 
 ## A match fails the batch, and nothing else

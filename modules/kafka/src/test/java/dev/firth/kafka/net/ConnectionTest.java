@@ -135,7 +135,20 @@ class ConnectionTest {
     assertThat(calls).hasSize(2);
   }
 
-  private static ByteBuf createTopics(
+  @Test
+@ExpectedToFail(value = "Only equal hashes are counted", withExceptions = AssertionError.class)
+void keysThatAreChosenToShareASlotAreRefused() {
+int count = 2 * KeyedLists.MAX_REPEATS;
+int slots = 2 * count + 1;
+var partitions = new CreateTopicsRequestData.CreatableReplicaAssignmentCollection(count);
+for (int i = 0; i < count; i++) { partitions.add(new CreateTopicsRequestData.CreatableReplicaAssignment().setPartitionIndex(i * slots)); }
+var create = new CreateTopicsRequestData();
+create.topics().add(new CreateTopicsRequestData.CreatableTopic().setAssignments(partitions));
+channel.writeInbound(request(create, 2, 0));
+assertThat(calls).isEmpty();
+}
+
+private static ByteBuf createTopics(
       int topics, IntFunction<String> name, int settings, IntFunction<String> setting) {
     var create = new CreateTopicsRequestData();
     for (int i = 0; i < topics; i++) {
