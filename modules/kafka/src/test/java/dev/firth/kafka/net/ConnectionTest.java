@@ -39,6 +39,7 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Framing, order and limits, on a channel without a socket. */
 class ConnectionTest {
@@ -136,19 +137,22 @@ class ConnectionTest {
   }
 
   @Test
-@ExpectedToFail(value = "Only equal hashes are counted", withExceptions = AssertionError.class)
-void keysThatAreChosenToShareASlotAreRefused() {
-int count = 2 * KeyedLists.MAX_REPEATS;
-int slots = 2 * count + 1;
-var partitions = new CreateTopicsRequestData.CreatableReplicaAssignmentCollection(count);
-for (int i = 0; i < count; i++) { partitions.add(new CreateTopicsRequestData.CreatableReplicaAssignment().setPartitionIndex(i * slots)); }
-var create = new CreateTopicsRequestData();
-create.topics().add(new CreateTopicsRequestData.CreatableTopic().setAssignments(partitions));
-channel.writeInbound(request(create, 2, 0));
-assertThat(calls).isEmpty();
-}
+  @ExpectedToFail(value = "Only equal hashes are counted", withExceptions = AssertionError.class)
+  void keysThatAreChosenToShareASlotAreRefused() {
+    int count = 2 * KeyedLists.MAX_REPEATS;
+    int slots = 2 * count + 1;
+    var partitions = new CreateTopicsRequestData.CreatableReplicaAssignmentCollection(count);
+    for (int i = 0; i < count; i++) {
+      partitions.add(
+          new CreateTopicsRequestData.CreatableReplicaAssignment().setPartitionIndex(i * slots));
+    }
+    var create = new CreateTopicsRequestData();
+    create.topics().add(new CreateTopicsRequestData.CreatableTopic().setAssignments(partitions));
+    channel.writeInbound(request(create, 2, 0));
+    assertThat(calls).isEmpty();
+  }
 
-private static ByteBuf createTopics(
+  private static ByteBuf createTopics(
       int topics, IntFunction<String> name, int settings, IntFunction<String> setting) {
     var create = new CreateTopicsRequestData();
     for (int i = 0; i < topics; i++) {

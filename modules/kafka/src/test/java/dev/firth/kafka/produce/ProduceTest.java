@@ -128,6 +128,30 @@ class ProduceTest {
     }
   }
 
+  /** As KafkaJS does with concurrent sends. A doubling makes the node ask for one retry. */
+  @Test
+  @ExpectedToFail(
+      value = "A client that numbers a retry anew has itself put later records first",
+      withExceptions = AssertionError.class)
+  void recordsKeepTheirOrderThoughAClientNumbersThemAsItSendsThem() throws Exception {
+    String topic = "test.concurrent";
+    cluster.createTable(
+        topic, "n int", Map.of("firth.bucketing", "producer", "firth.buckets", "2"));
+    try (Socket socket = connect(0)) {
+      var _ = send(socket, topic, batch(0, 0, "{}"));
+      update("concurrent", "'action': 'set-properties', 'updates': {'firth.buckets': '4'}");
+      int n = 1;
+      while (sendOnce(socket, topic, batch(0, n, numbered(n, n + 1))).errorCode()
+          != Errors.NOT_LEADER_OR_FOLLOWER.code()) {
+        var _ = send(socket, topic, batch(0, n, numbered(n, n + 1)));
+        n++;
+      }
+      long later = send(socket, topic, batch(0, n, numbered(n + 1, n + 2))).baseOffset();
+      long earlier = send(socket, topic, batch(0, n + 1, numbered(n, n + 1))).baseOffset();
+      assertThat(earlier).isNotNegative().isLessThan(later);
+    }
+  }
+
   @Test
   void otherRecordsNeverPassForARetryThoughTheLastIsTheSame() throws Exception {
     String topic = "test.reused";
