@@ -63,6 +63,24 @@ class EngineOverwritesTest {
   }
 
   @Test
+  void anOverwriteThatWritesNothingIsHeldToTheSnapshotThatItStates() {
+    Supplier<OverwriteFiles> empty =
+        () ->
+            bySpark(engine.table().newOverwrite())
+                .overwriteByRowFilter(Expressions.alwaysTrue())
+                .set("firth.read-snapshot", "" + engine.table().currentSnapshot().snapshotId());
+    flush(10);
+    OverwriteFiles stale = empty.get();
+    flush(11);
+
+    assertThatThrownBy(stale::commit).hasMessageContaining(UNSEEN);
+    assertThat(engine.numbers()).containsExactly(10, 11);
+
+    empty.get().commit();
+    assertThat(engine.numbers()).isEmpty();
+  }
+
+  @Test
   void aDeleteOfWholeFilesCommitsThoughMatchingRowsArriveAfterEachScan() {
     for (int n = 10; n < 13; n++) {
       flush(n);

@@ -77,13 +77,16 @@ final class UnseenRows {
 
   /**
    * A streaming table is never replaced, and no rows arrive on any branch but the main one. A
-   * delete by filter, such as TRUNCATE, rightly takes effect at its commit.
+   * delete by filter, such as TRUNCATE, rightly takes effect at its commit. An overwrite without
+   * rows is a delete too, and shows what it is only by stating the snapshot that it read.
    */
   private static boolean mayRemoveRows(Head.Table head, OutsideCommit commit, Snapshot snapshot) {
     return snapshot.parentId() == null
         ? commit.replacesMain() && head.progress().buckets() == 0
         : !commit.onlyAdvancesSideBranches()
-            && DataOperations.OVERWRITE.equals(snapshot.operation());
+            && (DataOperations.OVERWRITE.equals(snapshot.operation())
+                || (DataOperations.DELETE.equals(snapshot.operation())
+                    && snapshot.summary().containsKey(READ_SNAPSHOT)));
   }
 
   private CompletableFuture<Void> check(Snapshot snapshot) {
