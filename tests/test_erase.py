@@ -84,9 +84,10 @@ def test_an_erased_robot_is_nowhere_on_the_store(tmp_path: Path) -> None:
         cluster.firth("table", "create", TABLE, columns, "--key=robot", "--buckets=16", compacts)
         lines = [json.dumps(row(n, n % 2 == 0)) for n in range(-100, 0)]
         lines.append(json.dumps(row(0, True) | {"n": SECRET}))
-        source = tmp_path / "in.jsonl"
+        source = tmp_path / f"{ROBOT}.jsonl"
         source.write_text("\n".join(lines))
-        cluster.firth("import", TABLE, str(source), "--append", "--max-bad-rows=1")
+        load = ["import", TABLE, "--id=night", "--append", "--max-bad-rows=1", str(source)]
+        cluster.firth(*load)
         table = cluster.catalog().load_table(TABLE)
         by_engine = [row(-102, True), row(-101, False)]
         table.append(pa.Table.from_pylist(by_engine, table.schema().as_arrow()))
@@ -105,7 +106,7 @@ def test_an_erased_robot_is_nowhere_on_the_store(tmp_path: Path) -> None:
                 write(cluster, f"{ROBOT}:{n}", [row(-1000 - n, True)])
             cluster.firth("table", "alter", TABLE, "--add=battery double")
             before = " ".join(holders(cluster))
-            for place in ("/data/", "/_imported/", "/bad-rows/", ".avro"):
+            for place in ("/data/", "/_imported/", "/bad-rows/", "/inputs/", ".avro"):
                 assert place in before
             bucket = write(cluster, f"{ROBOT}:20", [row(-1020, True)])["parts"][0]["bucket"]
             tag = {"action": "set-snapshot-ref", "ref-name": "billing", "type": "tag"}
@@ -137,6 +138,9 @@ def test_an_erased_robot_is_nowhere_on_the_store(tmp_path: Path) -> None:
             assert holders(cluster) == []
             assert ROBOT not in str(follow(cluster, bucket).rows())
             assert write(cluster, f"{ROBOT}:0", [row(-1000, True)])["parts"][0]["duplicate"]
+            assert "already closed" in cluster.firth(*load).stderr
+            source.write_text(lines[0])
+            assert cluster.firth(*load, check=False).returncode == 1
         finally:
             stop.set()
 

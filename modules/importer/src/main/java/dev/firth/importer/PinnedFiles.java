@@ -34,6 +34,11 @@ final class PinnedFiles {
     this.parts = parts;
   }
 
+  static PinnedFiles whole(List<InputFile> files) {
+    return new PinnedFiles(
+        List.of(files.stream().map(file -> new Range(file, 0, file.size())).toList()));
+  }
+
   /** By their URIs. */
   Map<String, InputFile> files() {
     return filesOf(IntStream.range(0, parts.size()));

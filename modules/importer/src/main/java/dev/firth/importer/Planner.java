@@ -100,7 +100,7 @@ public final class Planner {
   /** The files that neither the table nor this import has. */
   private List<InputFile> leftBy(BulkImport bulk, Job job, List<InputFile> found)
       throws IOException {
-    Set<String> pinned = new PinnedFiles(bulk).files().keySet();
+    Set<String> pinned = pinnedBy(bulk, job, found).files().keySet();
     return newFiles(job, new LoadedInputs(client, job.table(), found), _ -> {}).stream()
         .filter(file -> !pinned.contains(file.uri()))
         .toList();
@@ -335,6 +335,20 @@ public final class Planner {
         .path("metadata");
   }
 
+  /** After an erasure, only the table can tell whether a closed import has had these files. */
+  private PinnedFiles pinnedBy(BulkImport bulk, Job job, List<InputFile> files) {
+    try {
+      return new PinnedFiles(bulk);
+    } catch (FirthException e) {
+      if (e.code() != ErrorCode.NOT_FOUND || bulk.status().state() == ImportStatus.State.OPEN) {
+        throw e;
+      }
+      LoadedInputs had = new LoadedInputs(client, job.table(), files);
+      return PinnedFiles.whole(
+          had.loaded().stream().filter(file -> !had.changed().contains(file)).toList());
+    }
+  }
+
   private ImportStatus resume(ImportStatus earlier, Job job, List<InputFile> files)
       throws IOException {
     if (earlier.state() == ImportStatus.State.COMMITTED && isVoid(earlier)) {
@@ -347,7 +361,7 @@ public final class Planner {
       throw anotherJob(earlier, "Its table or its options differ");
     }
     BulkImport bulk = client.bulkImport(earlier.id());
-    PinnedFiles pinned = new PinnedFiles(bulk);
+    PinnedFiles pinned = pinnedBy(bulk, job, files);
     Set<Integer> missing =
         earlier.state() == ImportStatus.State.OPEN ? Set.copyOf(earlier.missing()) : Set.of();
     Optional<String> difference =

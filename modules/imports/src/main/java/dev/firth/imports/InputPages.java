@@ -1,10 +1,13 @@
 package dev.firth.imports;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.firth.imports.loaded.SourceFile;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.HeapBudget;
+import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.MemoryUse;
 import dev.firth.store.Blob;
@@ -12,6 +15,7 @@ import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,11 +24,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The objects under {@code imports/inputs/}. See {@link PinnedInputs}. */
 final class InputPages {
-  private static final String INPUTS = "imports/inputs/";
+  static final String INPUTS = "imports/inputs/";
+  private static final String ERASED = "imports/erased-inputs/";
   private static final long BYTES_AT_ONCE = 32 << 20;
 
   /** About what a page takes while its tree of JSON is in memory. */
   private static final long PARSED_BYTES_PER_BYTE = 6;
+
+  /** What an erasure leaves of a page. */
+  private record Erased(int format, List<SourceFile> files) implements Versioned {}
 
   private final Loop loop;
   private final Storage storage;
@@ -95,6 +103,55 @@ final class InputPages {
     return read(name, 0, inputs.pageLength(page), isPage(name));
   }
 
+  /** The files that a page names. After an erasure they have hashes for names. */
+  CompletableFuture<List<SourceFile>> files(PinnedInputs inputs, int page) {
+    String key = ERASED + inputs.allPages().get(page).digest();
+    return page(inputs, page)
+        .thenCompose(array -> loop.serve(() -> SourceFile.inInputs(array)))
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof FirthException e && e.code() == ErrorCode.NOT_FOUND
+                    ? storage
+                        .get(key)
+                        .thenApply(found -> found.orElseThrow(() -> DamagedException.missing(key)))
+                        .thenCompose(
+                            blob -> loop.serve(() -> Versioned.parse(blob, Erased.class).files()))
+                    : failedFuture(error));
+  }
+
+  /** Keeps only what a rollback needs to tell which files the table has had. */
+  CompletableFuture<Void> erase(String name) {
+    return storage
+        .get(INPUTS + name)
+        .thenCompose(found -> loop.background(() -> found.map(Blob::bytes).filter(isPage(name))))
+        .thenCompose(
+            sound ->
+                sound.isEmpty()
+                    ? Futures.done()
+                    : loop.background(() -> erased(sound.get()))
+                        .thenCompose(bytes -> storage.put(ERASED + name, bytes)))
+        .thenCompose(_ -> storage.delete(List.of(INPUTS + name)));
+  }
+
+  private static byte[] erased(byte[] page) throws IOException {
+    return Json.write(
+        new Erased(
+            Versioned.FORMAT, SourceFile.inInputs(page).stream().map(SourceFile::hashed).toList()));
+  }
+
+  private CompletableFuture<Blob> explainAbsence(String name) {
+    return storage
+        .listPage(ERASED + name, "")
+        .thenCompose(
+            erased ->
+                failedFuture(
+                    erased.isEmpty()
+                        ? DamagedException.missing(INPUTS + name)
+                        : new FirthException(
+                            ErrorCode.NOT_FOUND,
+                            "An erasure has removed this import's list of inputs")));
+  }
+
   private CompletableFuture<InputScan> addStored(InputScan scan, String name) {
     return storage
         .get(INPUTS + name)
@@ -126,7 +183,7 @@ final class InputPages {
     bytesInFlight += length;
     return storage
         .getRange(INPUTS + name, start, length)
-        .thenApply(blob -> blob.orElseThrow(() -> DamagedException.missing(INPUTS + name)))
+        .thenCompose(blob -> blob.isPresent() ? completedFuture(blob.get()) : explainAbsence(name))
         .thenCompose(blob -> verified(name, blob.bytes(), isSound))
         .whenComplete(
             (_, error) -> {

@@ -137,9 +137,7 @@ final class PlannedFiles {
 
   private <T> CompletableFuture<T> parse(
       PinnedInputs from, int page, Function<List<SourceFile>, T> use) {
-    return pages
-        .page(from, page)
-        .thenCompose(array -> loop.serve(() -> use.apply(SourceFile.inInputs(array))));
+    return pages.files(from, page).thenCompose(files -> loop.serve(() -> use.apply(files)));
   }
 
   private static HashedFiles whole(String kind, Object value) {

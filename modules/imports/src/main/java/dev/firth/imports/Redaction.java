@@ -3,6 +3,7 @@ package dev.firth.imports;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.firth.imports.loaded.FileRecords;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
@@ -38,14 +39,16 @@ public final class Redaction {
     this.storage = storage;
   }
 
-  /** Deletes the notes of failures, and leaves only the file and line of each bad row. */
+  /** Deletes the notes of failures and the inputs' paths, and leaves only each bad row's line. */
   public CompletableFuture<Void> run(TableRef table) {
     return storage
         .list(Records.OUTCOMES)
         .thenCompose(
             all -> Waves.flatMap(all, Waves.RECORDS, listed -> closedInto(table, listed.key())))
         .thenCompose(
-            closed -> Waves.each(closed, Waves.FILES, one -> redact(one.plan(), one.table())));
+            closed -> Waves.each(closed, Waves.FILES, one -> redact(one.plan(), one.table())))
+        .thenCompose(_ -> new InputRedaction(loop, storage, table.name()).run())
+        .thenCompose(_ -> new FileRecords(loop, storage, table.uuid()).forgetNames());
   }
 
   /**
@@ -113,7 +116,7 @@ public final class Redaction {
   private static byte[] withoutText(Blob list) {
     List<BadRow> rows =
         Versioned.parse(list, BadRowLists.Stored.class).rows().stream()
-            .map(row -> new BadRow(row.file(), row.line(), REMOVED, ""))
+            .map(row -> new BadRow(REMOVED, row.line(), REMOVED, ""))
             .toList();
     return Checksums.add(Json.write(new BadRowLists.Stored(Versioned.FORMAT, rows)));
   }

@@ -2,7 +2,6 @@ package dev.firth.imports;
 
 import static dev.firth.imports.Jobs.json;
 import static dev.firth.imports.Jobs.refused;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,7 +14,6 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a status, and an entry in a list, say of an import that has not committed. */
 class ActivityTest {
@@ -106,27 +104,6 @@ class ActivityTest {
 
     jobs.loop.await(redaction.run(new TableRef(later, TableName.parse(shown("table").asText()))));
     assertThat(shown("error").isNull()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "An erasure leaves the paths of an import's inputs",
-      withExceptions = AssertionError.class)
-  void anErasureTakesAValueThatIsInAnInputsPath() {
-    node.ask("POST night/abort");
-    jobs.load("paths", "'inputs': ['/landing/day=a-secret/0.csv']", "a-secret");
-    UUID table = UUID.fromString(node.table("GET").at("/metadata/table-uuid").asText());
-
-    jobs.loop.await(
-        new Redaction(jobs.loop, node.storage)
-            .run(new TableRef(table, TableName.parse("fleet.history"))));
-    jobs.loop.advance(2 * TestNode.GRACE_MS);
-
-    assertThat(jobs.keys("imports/.*(?<!parquet)"))
-        .noneMatch(
-            key ->
-                new String(jobs.store.get(key).join().orElseThrow().bytes(), UTF_8)
-                    .contains("a-secret"));
   }
 
   private JsonNode shown(String field) {

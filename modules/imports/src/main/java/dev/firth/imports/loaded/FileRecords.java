@@ -6,6 +6,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Blob;
+import dev.firth.store.Checksums;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
@@ -190,6 +191,29 @@ public final class FileRecords {
                         .filter(
                             one -> !needed.contains(one) && generation(one) <= record.generation())
                         .toList()));
+  }
+
+  /** Widens the bounds of all runs, which are paths. Each record still gives the same answers. */
+  public CompletableFuture<Void> forgetNames() {
+    return Waves.flatMap(List.of(folder, oldFolder), Waves.RECORDS, storage::list)
+        .thenApply(
+            all -> all.stream().map(Listed::key).filter(key -> key.endsWith(".json")).toList())
+        .thenCompose(keys -> Waves.each(keys, 1, this::forgetNames));
+  }
+
+  private CompletableFuture<Void> forgetNames(String key) {
+    return storage
+        .get(key)
+        .thenCompose(
+            found ->
+                found.isEmpty()
+                    ? Futures.done()
+                    : parse(found.get())
+                        .thenApply(
+                            record ->
+                                record.with(record.runs().stream().map(Run::withoutNames).toList()))
+                        .thenCompose(
+                            record -> storage.touch(key, Checksums.add(Json.write(record)))));
   }
 
   private String rebuiltKey(Imported head) {

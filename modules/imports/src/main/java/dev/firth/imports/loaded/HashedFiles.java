@@ -27,12 +27,14 @@ public final class HashedFiles {
       return NONE;
     }
     List<Range> names =
-        files.stream()
-            .map(SourceFile::name)
-            .sorted()
-            .gather(Gatherers.windowFixed(Math.ceilDiv(files.size(), RANGES)))
-            .map(some -> new Range(some.getFirst(), some.getLast()))
-            .toList();
+        FileHash.isPseudonym(files.getFirst().name())
+            ? List.of(new Range(Run.LEAST, Run.GREATEST))
+            : files.stream()
+                .map(SourceFile::name)
+                .sorted()
+                .gather(Gatherers.windowFixed(Math.ceilDiv(files.size(), RANGES)))
+                .map(some -> new Range(some.getFirst(), some.getLast()))
+                .toList();
     return new HashedFiles(List.of(new Batch(files.stream().map(FileHash::of).toList(), names)));
   }
 

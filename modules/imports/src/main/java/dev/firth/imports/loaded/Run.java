@@ -17,6 +17,11 @@ record Run(String name, int files, String first, String last, List<Block> blocks
   static final int BLOCK_FILES = 16_384;
   static final int BLOCK_BYTES = BLOCK_FILES * FileHash.BYTES;
 
+  /** The bounds of names that are not known. */
+  static final String LEAST = "";
+
+  static final String GREATEST = String.valueOf(Character.MAX_VALUE);
+
   /** The {@link FileHash#high} of a block's first file, and the CRC32C of its bytes. */
   record Block(long start, int checksum) {}
 
@@ -42,6 +47,10 @@ record Run(String name, int files, String first, String last, List<Block> blocks
     return new Encoded(
         new Run(name, length / FileHash.BYTES, first, last, blocks),
         entries.hasRemaining() ? Arrays.copyOf(entries.array(), length) : entries.array());
+  }
+
+  Run withoutNames() {
+    return new Run(name, files, LEAST, GREATEST, blocks);
   }
 
   int length(int block) {

@@ -39,7 +39,17 @@ public record SourceFile(
 
   /** An alias as it is remembered. No file has such a name. */
   public static SourceFile alias(String alias) {
-    return new SourceFile("*= " + alias, "");
+    return new SourceFile(FileHash.isPseudonym(alias) ? alias : "*= " + alias, "");
+  }
+
+  /** The same file to a table's record, under names that tell nothing. */
+  public SourceFile hashed() {
+    return new SourceFile(
+        FileHash.pseudonym(name), version, hashAliases(aliases), hashAliases(sharedAliases));
+  }
+
+  private static List<String> hashAliases(List<String> aliases) {
+    return aliases.stream().map(one -> FileHash.pseudonym(alias(one).name())).toList();
   }
 
   /** The files that a plan's array of inputs names, each once. It parses one part's at a time. */
