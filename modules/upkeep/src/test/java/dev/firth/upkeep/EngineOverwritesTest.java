@@ -209,15 +209,12 @@ class EngineOverwritesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without its counts, its commit looks like any other append",
-      withExceptions = AssertionError.class)
   void anOlderSparksMergeThatOnlyInsertedDoesNotVouchForIt() throws IOException {
     flush(10);
     engine.reportQuery("job", 1);
     flush(11);
     plan("job");
-    bySpark(engine.table().newAppend()).appendFile(engine.upload("merged", 1)).commit();
+    commitAppendBySpark("3.5.6");
 
     assertThatThrownBy(overwriteAll()::commit).hasMessageContaining(UNSEEN);
   }
@@ -303,6 +300,20 @@ class EngineOverwritesTest {
   }
 
   @Test
+  void anyAppendOfAnOlderSparkEndsItsHold() throws IOException {
+    flush(9);
+    plan("job");
+    commitAppendBySpark("4.1.2");
+    IntStream.range(10, 40).forEach(this::flush);
+    assertThat(node.count("compactions")).isZero();
+
+    commitAppendBySpark("4.0.1");
+    node.loop.advance(100_000);
+
+    assertThat(node.count("compactions")).isPositive();
+  }
+
+  @Test
   void aHoldOfAnEarlierReleaseKnowsNoApplications() {
     byte[] stored = "{\"until_ms\":5,\"repaid_ms\":7}".getBytes(UTF_8);
     assertThat(Json.write(Json.read(stored, RewriteHold.class))).isEqualTo(stored);
@@ -359,6 +370,13 @@ class EngineOverwritesTest {
     bySpark(engine.table().newAppend())
         .set("spark.merge-into.num-target-rows-inserted", "1")
         .appendFile(engine.upload("merged", 1))
+        .commit();
+  }
+
+  private void commitAppendBySpark(String version) throws IOException {
+    bySpark(engine.table().newAppend())
+        .set("engine-version", version)
+        .appendFile(engine.upload(version, 1))
         .commit();
   }
 

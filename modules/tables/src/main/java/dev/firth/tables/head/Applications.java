@@ -8,9 +8,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.EnvironmentContext;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ public record Applications(@JsonValue List<Application> all) {
   private static final int MAX_APPLICATIONS = 32;
   private static final int MAX_COPIES = 16;
   private static final String MERGE_INSERTED = "spark.merge-into.num-target-rows-inserted";
+  private static final Pattern BEFORE_4_1 = Pattern.compile("(3|4\\.0)\\.");
 
   /**
    * Versions are given by their sequence numbers.
@@ -100,10 +103,15 @@ public record Applications(@JsonValue List<Application> all) {
     return isPlainAppend(committed) ? this : change(idOf(committed), Application::afterCommit);
   }
 
-  /** A MERGE that only inserts is an append too, but Spark adds its counts to the summary. */
+  /**
+   * A MERGE that only inserts is an append too. Only from 4.1 on does Spark mark it with counts.
+   */
   private static boolean isPlainAppend(Snapshot snapshot) {
     return DataOperations.APPEND.equals(snapshot.operation())
-        && !snapshot.summary().containsKey(MERGE_INSERTED);
+        && !snapshot.summary().containsKey(MERGE_INSERTED)
+        && !BEFORE_4_1
+            .matcher(snapshot.summary().getOrDefault(EnvironmentContext.ENGINE_VERSION, ""))
+            .lookingAt();
   }
 
   private Stream<Application> known(long nowMs) {
