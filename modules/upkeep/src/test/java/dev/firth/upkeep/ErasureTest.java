@@ -37,7 +37,6 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErasureTest {
   private static final long GRACE_MS = 600_000;
@@ -95,28 +94,6 @@ class ErasureTest {
   @ValueSource(booleans = {true, false})
   void aDamagedEarlierVersionLeavesNoRowBehind(boolean lost) throws IOException {
     Engine engine = new Engine(node);
-    String list = eraseBesideADamagedList(engine, lost);
-    assertThat(call("GET", "e", "").path("state").asText()).isEqualTo(lost ? "erased" : "deleting");
-
-    node.store.delete(List.of(list)).join();
-
-    awaitState("e", "erased");
-    assertThat(holders(engine)).isEmpty();
-    assertThat(engine.numbers()).containsExactly(1, 3, 5, 7);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Only the collector reads the list",
-      withExceptions = AssertionError.class)
-  void aCorruptListOfAnExpiredVersionIsNamed() {
-    String list = eraseBesideADamagedList(new Engine(node), false);
-
-    assertThat(call("GET", "e", "").path("obstacles").toString()).contains(list);
-  }
-
-  /** Returns the list's key. */
-  private String eraseBesideADamagedList(Engine engine, boolean lost) {
     for (int i = 0; i < 4; i++) {
       writePair(SECRET);
     }
@@ -129,8 +106,10 @@ class ErasureTest {
       node.store.put(list, Unpooled.wrappedBuffer(new byte[10])).join();
     }
 
-    node.loop.advance(20 * GRACE_MS);
-    return list;
+    awaitState("e", "erased");
+    assertThat(holders(engine)).isEmpty();
+    assertThat(node.store.get(list).join()).isEmpty();
+    assertThat(engine.numbers()).containsExactly(1, 3, 5, 7);
   }
 
   @Test

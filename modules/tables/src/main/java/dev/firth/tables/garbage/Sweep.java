@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
 import dev.firth.store.Priority;
 import dev.firth.store.Storage;
@@ -29,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One pass over one table: it puts what has become unreachable in the trash, and deletes the trash
@@ -39,6 +42,8 @@ import java.util.stream.Stream;
  * read before the listing, so the listing holds the note of every snapshot that the head lacks.
  */
 final class Sweep {
+  private static final Logger LOG = LoggerFactory.getLogger(Sweep.class);
+
   /** The most notes that one pass takes up. While others wait, no listed object is trashed. */
   private static final int MAX_NOTES = 512;
 
@@ -183,7 +188,7 @@ final class Sweep {
       return Futures.done();
     }
     suspect(list);
-    return readIfThere(list, ManifestList::read)
+    return readIfSound(list, ManifestList::read)
         .thenCompose(
             manifests ->
                 Waves.each(manifests, Waves.FILES, manifest -> followManifest(manifest, toFiles)));
@@ -195,7 +200,7 @@ final class Sweep {
     }
     suspect(manifest.uri());
     return toFiles && manifest.liveFiles() > 0 && searched.add(manifest.uri())
-        ? readIfThere(manifest.uri(), EntryFormat::liveUris).thenCompose(this::suspectFiles)
+        ? readIfSound(manifest.uri(), EntryFormat::liveUris).thenCompose(this::suspectFiles)
         : Futures.done();
   }
 
@@ -273,6 +278,27 @@ final class Sweep {
         .filter(uri -> Keys.isUnder(prefix, uri))
         .map(uri -> uri.substring(prefix.length()))
         .toList();
+  }
+
+  /** No version needs this file, so damage to it only leaves the files that it names as orphans. */
+  private <T> CompletableFuture<List<T>> readIfSound(String uri, Function<byte[], List<T>> parser) {
+    return readIfThere(
+            uri,
+            bytes -> {
+              try {
+                return parser.apply(bytes);
+              } catch (RuntimeException e) {
+                throw DamagedException.from(uri, e);
+              }
+            })
+        .exceptionallyCompose(
+            error -> {
+              if (!(Futures.cause(error) instanceof DamagedException damage)) {
+                return CompletableFuture.failedFuture(error);
+              }
+              LOG.warn("An expired version may leave orphans: {}", damage.getMessage());
+              return completedFuture(List.of());
+            });
   }
 
   /** What another pass has deleted holds nothing more to find. */
