@@ -8,6 +8,7 @@ import dev.firth.runtime.api.Access;
 import dev.firth.store.Listed;
 import dev.firth.tables.head.Keys;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
@@ -44,6 +45,31 @@ class EngineDeletesTest {
     assertThat(node.liveFiles()).isLessThan(40);
     expected.removeFirst();
     assertThat(engine.numbers()).isEqualTo(expected);
+  }
+
+  @Test
+  void aStatementThatOutlastsTheRecentVersionsCanStillBeValidated() {
+    engine.table().updateProperties().set("firth.recent-snapshots", "4").commit();
+    // Thinning keeps a version for each slot of the clock, but never these two.
+    Map<Long, DataFile> planned = new LinkedHashMap<>();
+    for (String application : List.of("one", "two")) {
+      DataFile victim = flushes(3);
+      engine.reportCopy(application);
+      planned.put(engine.table().currentSnapshot().snapshotId(), victim);
+    }
+    flushes(60);
+
+    planned.forEach(
+        (read, victim) ->
+            engine
+                .table()
+                .newOverwrite()
+                .deleteFile(victim)
+                .validateFromSnapshot(read)
+                .validateNoConflictingDeletes()
+                .commit());
+
+    assertThat(engine.numbers()).hasSize(expected.size() - 2);
   }
 
   @Test

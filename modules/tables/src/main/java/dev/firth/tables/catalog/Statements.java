@@ -13,6 +13,7 @@ import dev.firth.tables.head.Applications;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.RewriteHold;
+import dev.firth.tables.history.Leases;
 import dev.firth.wire.TableName;
 import java.util.Collections;
 import java.util.HashMap;
@@ -35,6 +36,9 @@ final class Statements {
 
   /** By then, compaction has merged what a table's last write left. */
   private static final long SETTLED_MS = 900_000;
+
+  /** How many of the versions that statements have last read are kept from thinning. */
+  private static final int LEASED_VERSIONS = 16;
 
   private final Context context;
   private final Commits commits;
@@ -85,9 +89,11 @@ final class Statements {
             .serve(() -> ScanReport.of(Bodies.parse(request)))
             .thenCompose(
                 report ->
-                    report.application() instanceof String application
-                        ? record(name, application, report)
-                        : report.namesFiles() ? hold(name) : Futures.done());
+                    CompletableFuture.allOf(
+                        report.application() instanceof String application
+                            ? record(name, application, report)
+                            : report.namesFiles() ? hold(name) : Futures.done(),
+                        report.namesFiles() ? lease(name, report.snapshotId()) : Futures.done()));
     CompletableFuture<Void> all =
         CompletableFuture.allOf(awaitReports(name), recorded).exceptionally(_ -> null);
     reports.put(name, all);
@@ -122,6 +128,25 @@ final class Statements {
 
   static boolean isFromJavaLibrary(ApiRequest request) {
     return request.headers().getOrDefault("x-client-version", "").startsWith("Apache Iceberg");
+  }
+
+  /** At its commit, a statement looks for conflicts in all versions after the one that it read. */
+  private CompletableFuture<Void> lease(TableName name, long snapshotId) {
+    return context
+        .heads()
+        .read(name)
+        .thenApply(stored -> TableCalls.visible(name, stored.head()))
+        .thenCompose(
+            table -> {
+              Leases leases = new Leases(context, table.uuid());
+              return table.progress().buckets() == 0
+                  ? Futures.done()
+                  : leases.update(
+                      leases.keyOfStatements(),
+                      new Leases.Caller(null, true),
+                      lease ->
+                          lease.withSeen(snapshotId, LEASED_VERSIONS, context.loop().wallMs()));
+            });
   }
 
   private CompletableFuture<Void> record(TableName name, String application, ScanReport report) {

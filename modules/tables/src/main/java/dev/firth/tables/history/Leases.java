@@ -60,12 +60,14 @@ public final class Leases {
   private final Storage storage;
   private final RecordFolder folder;
   private final String named;
+  private final String ofTokens;
 
   public Leases(Context context, UUID table) {
     this.context = context;
     this.storage = context.storage().at(Priority.READER);
     this.folder = new RecordFolder(storage, table, "_consumers/");
     this.named = folder.prefix() + "name-";
+    this.ofTokens = folder.prefix() + "token-";
   }
 
   /** The key of the lease of a consumer that has this name. */
@@ -80,7 +82,12 @@ public final class Leases {
 
   /** The key of the lease that the consumers without a name share if they have one token. */
   public String keyOfToken(String token) {
-    return folder.prefix() + "token-" + UUID.nameUUIDFromBytes(token.getBytes(UTF_8));
+    return ofTokens + UUID.nameUUIDFromBytes(token.getBytes(UTF_8));
+  }
+
+  /** The key of the lease that all statements share which delete or update rows. */
+  public String keyOfStatements() {
+    return folder.prefix() + "statements";
   }
 
   /** Changes a lease, or creates it. Nothing is written if the change leaves it as it is. */
@@ -125,7 +132,7 @@ public final class Leases {
                   listed.stream()
                       .sorted(Comparator.comparingLong(Listed::modifiedMs).reversed())
                       .toList()) {
-                boolean surplus = !one.key().startsWith(named) && ++unnamed > MAX_UNNAMED;
+                boolean surplus = one.key().startsWith(ofTokens) && ++unnamed > MAX_UNNAMED;
                 (surplus || one.modifiedMs() < horizonMs ? ended : live).add(one.key());
               }
               Futures.logFailure(storage.delete(ended), "Deleting leases");
