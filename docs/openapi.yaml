@@ -390,7 +390,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Import"]
     get:
       operationId: importInputs
-      summary: One page of the inputs that the plan pinned
+      summary: One page of the inputs that the plan pinned, or 404 once an erasure has removed them
       parameters:
         - { name: page, in: query, schema: { type: integer }, description: From 0. Needed if there are several. }
       responses:

@@ -28,6 +28,7 @@ The `not-null` terms come from Spark's optimizer, and a query without a filter h
 Any commit of an application used up its statement's scan and ended its pause of compaction, since an append might be a `MERGE` that only inserted. So an `INSERT` in another thread could fail a running `DELETE`.
 Here the requests do differ. Such a `MERGE` has `spark.merge-into.num-target-rows-inserted` in its summary, in both modes of writing, and an `INSERT` does not. An append without that field now leaves the scan and the pause alone.
 
-**Cost.** As far as we know, those counts are new in Spark 4.1. We ran no older one. Without them, such a `MERGE` pauses compaction for up to an hour, and its scan can vouch for a later overwrite by the same application. That is a known issue too.
+**Cost.** As far as we know, those counts are new in Spark 4.1. We ran no older one. Without them, such a `MERGE` pauses compaction for up to an hour, and its scan can vouch for a later overwrite by the same application. That was a known issue too.
+Iceberg's source has since confirmed that only its modules for Spark 4.1 and later write the counts. So any append whose `engine-version` is older now uses up a scan. There, a `DELETE` beside its own application's appends is refused again, which loses no row. `anOlderSparksMergeThatOnlyInsertedDoesNotVouchForIt` and `anyAppendOfAnOlderSparkEndsItsHold` failed before that change.
 
 **Tests.** In `EngineOverwritesTest`, these failed before the fix: `aDeleteOfWholeFilesCommitsThoughMatchingRowsArriveAfterEachScan`, `anEarlierQueryDoesNotStopATruncation` and `aStatementCommitsThoughItsApplicationAppendsMeanwhile`. Each of the two losses has a test there that is expected to fail.

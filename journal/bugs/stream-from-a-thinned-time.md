@@ -25,6 +25,23 @@ So a `replace` before each join, with the join's time, can stop just the streams
 
 The stream reads nothing of the marker that Spark's maintenance does not read too. So the error would cost those procedures on every streaming table, and would stop every stream from a time over six minutes ago. It was not built into Firth.
 
+## A second attempt: markers that do not last
+
+A stream picks its first snapshot after one poll, and looks it up after the next. So a valid, empty `replace` whose ID changes with each poll stops just the streams that start at it. We tried that through a proxy, on a table of 19 versions, with a stream from just after the eighth:
+
+| Each answer has | Stream from the gap | Stream through it | Side effect |
+|---|---|---|---|
+| No marker | Rows 7 to 19 | Right | |
+| A new marker | Rows 7 to 19 | Right | The library ignores an answer whose `metadata-location` it has seen |
+| That, and its own copy of the metadata file | Fails | Right | An idle stream caused 78 puts in 10 s, and `rewrite_table_path` failed |
+| That, and a new `#fragment` on the location | Fails | Right | None in `all_files`, `all_manifests`, `expire_snapshots` or a dry run of `remove_orphan_files` |
+
+We then built the last into the catalog, for polls of the Java library only. The case that had first shown the bug held: Spark failed with "the snapshot was expired or removed".
+
+But 17 of the 147 tests that we ran in that module failed, 12 of them with "Table metadata refresh is required". In Spark, `CREATE TAG` and `CREATE BRANCH` failed in 3 of 3 tries, on an idle table.
+The library changes tags and branches in a transaction, which polls before it commits, and fails if the answer is new. That poll is the same request as a stream's. So a stream needs each poll to look new, and a tag needs it to look the same.
+That would have left no way to tag any thinned table from Spark, so we took the markers out again.
+
 `firth.recent-snapshots` lengthens the span in which a time is exact.
 
 **Test:** `TimeTravelTest.aStreamFromATimeGetsNoEarlierRow`, marked as expected to fail.
