@@ -1,0 +1,38 @@
+# Two overwrites send the same requests as deletes (open)
+
+**Found by** the tests of [overwrites](insert-overwrite.md) and of [their guard](refused-deletes.md). A static overwrite loses the rows that arrived while it ran if its result is empty, or if another scan of its application vouches for it.
+We looked for one rule to replace the guard's special cases. All runs used Spark 4.1.2 with Iceberg 1.12.0, and two rows were imported between a statement's read and its commit.
+
+## Can Spark be made to check?
+
+Iceberg's manual promises no check for an overwrite by default. `isolation-level` is read only from a write's own options, so neither a table nor a catalog can set it.
+
+| An empty overwrite with | Result |
+|---|---|
+| No option | Loses both rows |
+| `serializable` in eight spellings of a table property | Loses both |
+| The option `snapshot`, and the version that it read | Loses both |
+| The option `serializable`, and that version | Refused, rightly |
+| The option `serializable` alone | Refused even when no row arrives |
+| `overwritePartitions()` | Commits nothing, and keeps all rows |
+
+## Can the catalog tell?
+
+A relay recorded each request with its headers. We masked IDs, times, ETags and random file names.
+
+| Must commit | Must not commit | Difference |
+|---|---|---|
+| A query, new rows, and `TRUNCATE` of a partitioned table | A query, new rows, and an overwrite with its empty result | None in eight requests |
+| A query, new rows, and a `DELETE` | A query, new rows, `EXPLAIN DELETE`, and an overwrite with the query's result | One more load, which names no application and could be any reader's |
+| The same | The same with `SELECT *, _file` in place of `EXPLAIN` | More loads, one report less, and no `_pos` among the columns |
+
+So no rule can mend the first two and still let `TRUNCATE` and `DELETE` work. The third could be told from a `DELETE` by `_pos`. But a `MERGE` need not read that column and a query may, so we did not add that guess.
+
+## What was fixed
+
+The manual offers `firth.read-snapshot` as the sure way, but an empty overwrite that stated it was not checked, since it is a `delete`. Now it is. `anOverwriteThatWritesNothingIsHeldToTheSnapshotThatItStates` shows that.
+
+## `DROP TABLE ... PURGE`
+
+The same relay showed that it sends the very `DELETE` of a plain drop, after one more load. By Iceberg's source, Spark then deletes the files with its own keys, and reads `rest-catalog-purge` only from its own settings.
+It spares them if `gc.enabled` is false, which also stops its expiry, or if the metadata file is gone, after which nobody would purge the rows. So that stays open too.
