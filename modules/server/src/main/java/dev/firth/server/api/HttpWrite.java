@@ -113,7 +113,10 @@ final class HttpWrite {
                   receipt.parts() != null
                       || receipt.isRefused(ErrorCode.ID_REUSED)
                       || receipt.isRefused(ErrorCode.CONFLICT);
-              return known || receipt.asksForRetry() ? completedFuture(receipt) : send(id);
+              if (receipt.asksForRetry()) {
+                return completedFuture(receipt.withId(id.text()));
+              }
+              return known ? completedFuture(receipt) : send(id);
             });
   }
 

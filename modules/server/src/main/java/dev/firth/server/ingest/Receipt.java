@@ -110,6 +110,10 @@ public record Receipt(
     return error == null ? 200 : ErrorCode.parse(error.code()).httpStatus();
   }
 
+  public Receipt withId(String other) {
+    return new Receipt(other, parts, error, crowded, badRows, firstSchemaId);
+  }
+
   private static Part partOf(Answer.Ack ack) {
     Long offset = ack.offset() == Answer.Ack.NO_OFFSET ? null : ack.offset();
     return new Part(ack.bucket(), ack.epoch(), offset, ack.rows(), ack.duplicate());
