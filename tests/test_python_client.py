@@ -57,6 +57,23 @@ def test_frames_and_tables_keep_their_order(
     assert cluster.read(table, 0).sort_by("_offset")["n"].to_pylist() == list(range(8))
 
 
+def test_a_write_of_no_rows_is_refused_under_a_used_id_and_uses_none(
+    client: firth.Client, table: str
+) -> None:
+    client.create_table(table, EVENTS, key="robot")
+    writer = client.writer(table)
+
+    empty = writer.write([], id="w:1")
+    assert writer.write({"robot": "r", "n": 1}, id="w:1").result().duplicate_rows == 0
+    assert empty.result().parts == ()
+    assert writer.written("r", {"w:1": []}) == [False]
+
+    for nothing in [], pa.table({"robot": pa.array([], pa.string())}):
+        writer.write(nothing, id="w:1")
+        with pytest.raises(firth.FirthError, match="was used for"):
+            writer.flush()
+
+
 def test_dicts_that_pyarrow_would_alter_are_refused(client: firth.Client, table: str) -> None:
     client.create_table(table, all_types.SCHEMA, key="robot")
     writer = client.writer(table)

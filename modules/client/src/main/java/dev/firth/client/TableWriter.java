@@ -85,7 +85,10 @@ public final class TableWriter {
   }
 
   public CompletableFuture<WriteResult> write(Rows rows) {
-    return write(ids.next(table, rows.bucket(), rows.layout().buckets()), rows);
+    String id = ids.next(table, rows.bucket(), rows.layout().buckets());
+    return rows.parts().isEmpty()
+        ? CompletableFuture.completedFuture(new WriteResult(id, List.of()))
+        : write(id, rows);
   }
 
   public CompletableFuture<WriteResult> write(String id, Iterable<?> rows) {
@@ -228,7 +231,7 @@ public final class TableWriter {
     Frames.checkIdOfWrite(id);
     requireOwn(rows);
     if (rows.parts().isEmpty()) {
-      return CompletableFuture.completedFuture(new WriteResult(id, List.of()));
+      return submit(id, new TypedRows(table, api, List.of()));
     }
     return new PendingWrite(table, api, outbox, id, rows).submit();
   }

@@ -29,6 +29,10 @@ final class TypedRows {
     Rows.checkSize(lines.length);
   }
 
+  boolean isEmpty() {
+    return rowCount == 0;
+  }
+
   /** Only the node will know the rows' buckets, so they are sent as spread. */
   Payload payload(String id, TableLayout layout) {
     return new Payload(
@@ -36,7 +40,8 @@ final class TypedRows {
         Payload.SPREAD,
         TypedJson.SCHEMA_ID,
         Basis.NONE,
-        rowCount,
+        // A frame cannot state none, and the node counts the lines itself.
+        Math.max(1, rowCount),
         ByteBuffer.wrap(lines));
   }
 

@@ -25,6 +25,7 @@ import dev.firth.server.peer.Introductions;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Request;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
@@ -160,6 +161,35 @@ class BackpressureTest {
         next.send("r:10", "r");
         assertThat(arrivals.take().request()).as("a new stream's first").isInstanceOf(Ask.class);
       }
+    }
+  }
+
+  @Test
+  void aWriteWhoseIdIsInQuotesIsToldToRetryUnderThatId() throws Exception {
+    String body = "{\"robot\": \"r\"}";
+    try (Socket write = post("\"r:1\"", body.length(), "Connection: close\r\n")) {
+      send(write, body);
+      answerNext(Share.class, new Answer.Refusal(ErrorCode.UNAVAILABLE, "A handoff"));
+
+      assertThat(head(write)).startsWith("HTTP/1.1 503");
+      assertThat(write.getInputStream()).asString(UTF_8).contains("\"id\":\"r:1\"");
+    }
+  }
+
+  @Test
+  void anEmptyBatchIsJudgedBeforeTheRowsThatFollowItUnderItsId() throws Exception {
+    try (FlightWriter writer = new FlightWriter(port + 1, null, null, "a.t", "robot")) {
+      writer.send("r:1");
+      writer.send("r:1", "r");
+
+      Arrival question = arrivals.take();
+      assertThat(arrivals.poll(300, MILLISECONDS)).isNull();
+      Answer unused = new Answer.Refusal(ErrorCode.STALE_REVISION, "The ID is new");
+      loop.execute(() -> question.callback().accept(unused));
+      answerNext(Share.class, ack(false));
+
+      assertThat(writer.read().get("parts")).isEmpty();
+      assertThat(writer.read().get("parts")).hasSize(1);
     }
   }
 

@@ -1,11 +1,14 @@
 package dev.firth.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
 import com.google.protobuf.TextFormat;
+import dev.firth.client.FirthClient;
+import dev.firth.client.TableWriter;
 import dev.firth.runtime.Json;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -125,6 +128,24 @@ class ReusedIdsTest {
       assertThat(flight.read().at("/error/code").asText()).isEqualTo("id_reused");
       assertThat(cluster.write(node, "a.t", id, "\n").code()).isEqualTo("id_reused");
       assertThat(cluster.send(node, "POST", compare, "[]", headers).code()).isEqualTo("id_reused");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void soIsOneOfTheJavaClient(int node) {
+    try (FirthClient client = cluster.client(node, null)) {
+      TableWriter table = client.table("a.t");
+      String id = "java:" + node;
+
+      var empty = table.write(id, List.of());
+      assertThat(table.write(id, List.of(Map.of("robot", "r"))).join().duplicateRows()).isZero();
+      assertThat(empty.join().parts()).isEmpty();
+      assertThat(table.write(List.of())).as("under an ID of the client's own").isCompleted();
+      client.flush();
+
+      assertThatThrownBy(table.write(id, List.of())::join).hasMessageContaining("was used for");
+      assertThatThrownBy(client::flush).hasMessageContaining("was used for");
     }
   }
 
