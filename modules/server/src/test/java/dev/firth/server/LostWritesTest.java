@@ -1,14 +1,13 @@
 package dev.firth.server;
 
+import static dev.firth.server.TestCluster.OF_MANY_ROBOTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.client.FirthClient;
 import dev.firth.client.TableWriter;
-import dev.firth.wire.FirthException;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -17,8 +16,6 @@ import org.junit.jupiter.api.Timeout;
 /** A client stays open across a restore, which it cannot tell from its offsets. */
 @Timeout(120)
 final class LostWritesTest {
-  private static final List<Map<String, Object>> OF_MANY_ROBOTS =
-      IntStream.range(0, 40).mapToObj(n -> Map.<String, Object>of("robot", "r" + n)).toList();
 
   private static TestCluster cluster;
   private static FirthClient client;
@@ -52,12 +49,7 @@ final class LostWritesTest {
 
   @AfterAll
   static void stop() {
-    try {
-      client.close();
-    } catch (FirthException _) {
-      // The tests have looked at the writes that failed.
-    }
-    cluster.close();
+    cluster.closeWith(client);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.firth.server;
 
+import static dev.firth.server.TestCluster.OF_MANY_ROBOTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -29,8 +30,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RestoredTableTest {
   private static final List<Map<String, Object>> WITH_SPEED =
       List.of(Map.of("robot", "r", "speed", "fast"));
-  private static final List<Map<String, Object>> OF_MANY_ROBOTS =
-      IntStream.range(0, 40).mapToObj(n -> Map.<String, Object>of("robot", "r" + n)).toList();
 
   /** So large a write is sent only once its bucket has granted room. */
   private static final List<Object> LARGE =
@@ -95,12 +94,7 @@ final class RestoredTableTest {
 
   @AfterAll
   static void stop() {
-    try {
-      client.close();
-    } catch (FirthException _) {
-      // The tests have looked at the writes that failed.
-    }
-    cluster.close();
+    cluster.closeWith(client);
   }
 
   @Test

@@ -17,6 +17,7 @@ import dev.firth.server.peer.Introductions;
 import dev.firth.store.Listed;
 import dev.firth.store.MemoryStore;
 import dev.firth.store.Store;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
@@ -43,6 +44,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoublePredicate;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,8 @@ import org.jspecify.annotations.Nullable;
 final class TestCluster implements AutoCloseable {
   static final String COLUMNS = "robot string not null, value long";
   static final long BODY_BYTES = 48 << 20;
+  static final List<Map<String, Object>> OF_MANY_ROBOTS =
+      IntStream.range(0, 40).mapToObj(n -> Map.<String, Object>of("robot", "r" + n)).toList();
 
   record Reply(int status, String text) {
     JsonNode json() {
@@ -317,6 +321,16 @@ final class TestCluster implements AutoCloseable {
 
   static String row(String robot, long value) {
     return "{\"robot\": \"%s\", \"value\": %d}\n".formatted(robot, value);
+  }
+
+  /** Also closes a client whose failed writes the test has looked at. */
+  void closeWith(FirthClient client) {
+    try {
+      client.close();
+    } catch (FirthException _) {
+      // It reports those failures again.
+    }
+    close();
   }
 
   @Override
