@@ -88,7 +88,9 @@ class HollowFiles:
     """Puts files that are zeros up to a Parquet file of one row."""
 
     def __init__(self, port: int, size: int) -> None:
-        pq.write_table(pa.table({"n": [1]}, SCHEMA), sink := io.BytesIO(), store_schema=False)
+        with pq.ParquetWriter(sink := io.BytesIO(), SCHEMA, store_schema=False) as file:
+            file.add_key_value_metadata({"firth.statistics": "pages"})
+            file.write_table(pa.table({"n": [1]}, SCHEMA))
         self._tail = sink.getvalue()
         self._headers = {"x-firth-hollow-bytes": str(max(0, size - len(self._tail)))}
         self._signer = S3SigV4Auth(Credentials("worker", SECRET), "s3", "us-east-1")

@@ -9,6 +9,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from pyarrow.fs import FileSelector
 
 import firth
 from bulk import Bulk, parquet
@@ -75,7 +76,6 @@ def test_a_chunk_is_no_longer_than_its_footer_says(cluster: DevCluster, table: s
     report = bulk.upload(0, sound.replace(sizes(length), sizes(length - 8)))
 
     assert "column 'n' is corrupt" in bulk.refusal(report)
-    assert bulk.must("PUT", "/parts/0", report | {"check_pages": False})["accepted"]
 
 
 def test_a_worker_is_told_that_a_shorter_part_has_won(cluster: DevCluster, table: str) -> None:
@@ -132,7 +132,7 @@ def test_a_required_member_of_a_null_struct_is_null_in_a_workers_file(
     assert cluster.catalog().load_table(table).scan("box.width is null").to_arrow().num_rows == 1
 
 
-def test_a_worker_cannot_vouch_for_statistics_that_its_library_may_get_wrong(
+def test_a_worker_cannot_vouch_for_a_file_that_firth_did_not_write(
     cluster: DevCluster, table: str
 ) -> None:
     rows = pa.table({"n": [1000, 1500, 2000], "x": [1.0, float("nan"), 2.0]})
@@ -141,23 +141,25 @@ def test_a_worker_cannot_vouch_for_statistics_that_its_library_may_get_wrong(
     bulk = Bulk(cluster, table, 1, rows.schema)
 
     for file, fault in [
+        (false, "false least or greatest"),
         (false.replace(b"parquet-cpp-arrow", b"some-other-writer"), "false least or greatest"),
         (parquet(rows, write_statistics=True), "NaN"),
     ]:
         assert fault in bulk.refusal(bulk.upload(0, file) | {"check_pages": False})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the pages show it")
-def test_false_bounds_hide_no_row_when_a_worker_vouches_for_them(
+def test_the_pages_that_the_client_has_just_written_need_no_check(
     cluster: DevCluster, table: str
 ) -> None:
-    rows = pa.table({"n": [1000, 1500, 2000]})
-    sound = parquet(rows, compression="none", use_dictionary=False)
-    false = sound.replace((1500).to_bytes(8, "little"), (9000).to_bytes(8, "little"))
-    bulk = Bulk(cluster, table, 1, rows.schema)
+    rows = pa.table({"n": range(100)})
+    bulk = Bulk(cluster, table, 2, rows.schema)
+    with firth.Client(cluster.url) as client:
+        job = client.bulk_import(bulk.status["id"])
+        attempt = job.attempt(1)
+        job.write(attempt, rows, bulk.store)
+    (file,) = bulk.store.get_file_info(FileSelector(attempt.location.removeprefix("s3://")))
+    written = bulk.store.open_input_file(file.path).read()
+    report = bulk.upload(0, written[:4] + bytes(8) + written[12:])
 
-    status, _ = bulk.call("PUT", "/parts/0", bulk.upload(0, false) | {"check_pages": False})
-
-    if status != 400:
-        bulk.commit()
-        assert cluster.catalog().load_table(table).scan("n > 2000").to_arrow().num_rows == 1
+    assert "has a page that is corrupt" in bulk.refusal(report)
+    assert bulk.must("PUT", "/parts/0", report | {"check_pages": False})["accepted"]

@@ -236,7 +236,7 @@ class BulkImport:
         With `expected_rows`, files that have any other number are refused, and the part stays
         missing. Take it from the source, so that an input which ends early cannot pass for whole.
         It is needed unless the plan has a count, or `uncounted` vouches that the part is whole.
-        Without `check_pages`, you vouch that the pages are sound and their statistics true.
+        Without `check_pages`, a node skips the pages of files that Firth itself has just written.
         It waits for as long as nodes are at work on the files.
 
         `bad_rows` are those that the files leave out. The commit needs `amend` to allow them.
@@ -450,6 +450,8 @@ def _upload(
                 use_dictionary=[path for path, _ in usual],
             ) as parquet,
         ):
+            # Without this mark, a node would decode the pages again.
+            parquet.add_key_value_metadata({"firth.statistics": "pages"})
             parquet.write_table(first)
             while sink.tell() < _FILE_BYTES and (group := next(groups, None)) is not None:
                 parquet.write_table(group)

@@ -47,8 +47,8 @@ public final class PartReport {
   }
 
   /**
-   * Spares the node from reading the files whole. The worker vouches that every page can be
-   * decoded, and that the footers' statistics are true and hide no NaN.
+   * Spares the node from decoding the files that Firth itself has just written. It still decodes
+   * any others.
    */
   public PartReport withoutPageCheck() {
     return with("check_pages", false);

@@ -138,7 +138,7 @@ public final class FileCheck {
                 group.getNum_rows(),
                 own,
                 required,
-                FooterTrust.covers(footer, chunk)));
+                FooterTrust.covers(footer)));
       }
     }
     return claims;

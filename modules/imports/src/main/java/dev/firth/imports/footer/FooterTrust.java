@@ -1,31 +1,25 @@
 package dev.firth.imports.footer;
 
 import dev.firth.rows.parquet.ParquetFile;
-import java.util.Objects;
-import org.apache.parquet.format.ColumnMetaData;
+import java.util.List;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 
 /**
- * Which statistics a worker can vouch for. It cannot know that its library writes false ones, so
- * only those pass that Firth, Arrow or parquet-java has computed.
+ * Which files a worker can vouch for: those that Firth's own writers have marked. They send their
+ * pages straight to the store. Any other file may have false statistics, or have been damaged since
+ * it was written, without its worker's knowledge.
  */
 public final class FooterTrust {
   private FooterTrust() {}
 
-  /** Marks a footer that Firth has made for another writer's pages, which keep that one's name. */
+  /** Marks a file of {@code firth import} or the Python client that has another writer's name. */
   public static KeyValue mark() {
     return new KeyValue("firth.statistics").setValue("pages");
   }
 
-  static boolean covers(FileMetaData footer, ColumnMetaData chunk) {
-    String writer = Objects.requireNonNullElse(footer.getCreated_by(), "");
-    if (writer.equals(ParquetFile.CREATED_BY)
-        || (footer.getKey_value_metadataSize() == 1
-            && footer.getKey_value_metadata().contains(mark()))) {
-      return true;
-    }
-    return (writer.startsWith("parquet-cpp-arrow ") || writer.startsWith("parquet-mr "))
-        && !BoundsOrder.deniesNan(chunk);
+  static boolean covers(FileMetaData footer) {
+    return ParquetFile.CREATED_BY.equals(footer.getCreated_by())
+        || List.of(mark()).equals(footer.getKey_value_metadata());
   }
 }
