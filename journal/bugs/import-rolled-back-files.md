@@ -16,6 +16,8 @@
 
 **A bug of the fix,** found by the test of tables and imports: after a rollback to a synthetic root, any commit on top of it brought the undone versions back. A real snapshot now stands only for itself. Reading then showed that a root made by the same commit could be taken for the point where the branch had parted. That point is now the latest snapshot that both lines have, though a test did not reproduce this.
 
-**Limits:** by reading, a rollback to a root that has taken over the rows of a `--replace` counts that import as undone. 0.4.0 noted no ranges, so what it rolled back stays remembered. A move forward into thinned history brings back all the versions that were thinned there, even one that an earlier rollback had undone.
+**Another,** found by reading and then reproduced: a root takes over the rows of a `--replace` that follows it, but keeps an earlier sequence number. A rollback to that root counted the import as undone, though its rows stayed, so `--new-files` would have doubled them. The range now starts where the root's child says. `aRollbackToARootUndoesNoVersionWhoseRowsItHas` fails without this.
+
+**Limits:** 0.4.0 noted no ranges, so what it rolled back stays remembered. A move forward into thinned history brings back all the versions that were thinned there, even one that an earlier rollback had undone.
 
 **Test:** `RollbacksTest` compares the record with a model, through seeded loads, replacements and moves in both directions. `UndoneVersionsTest` covers cherry-picks and branches. No test covers thinned history.

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Transaction;
+import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 
 /** Which versions count as rolled back, after what Iceberg's own library commits. */
@@ -42,16 +44,33 @@ final class UndoneVersionsTest extends HistoryFixture {
   @Test
   void aCommitOnTopOfASyntheticRootBringsNothingBack() {
     threeVersions();
-    engine().updateProperties().set("history.expire.max-snapshot-age-ms", "30000").commit();
-    collect();
-    engine().updateProperties().remove("history.expire.max-snapshot-age-ms").commit();
-    long root = engine().currentSnapshot().parentId();
-    assertThat(engine().snapshot(root).summary()).containsEntry("firth.synthetic", "root");
+    long root = expireAllButTheLast();
     engine().manageSnapshots().rollbackTo(root).commit();
 
     engine().newAppend().appendFile(newFile()).commit();
 
     assertThat(undone()).containsExactly(new Undone(3, 3));
+  }
+
+  @Test
+  void aRollbackToARootUndoesNoVersionWhoseRowsItHas() {
+    threeVersions();
+    DataFile replacement = newFile();
+    CatalogServer.overwrite(engine())
+        .overwriteByRowFilter(Expressions.alwaysTrue())
+        .addFile(replacement)
+        .commit();
+    long root = expireAllButTheLast();
+
+    engine().manageSnapshots().rollbackTo(root).commit();
+    assertThat(engine().newScan().planFiles())
+        .map(task -> task.file().location())
+        .containsExactly(replacement.location());
+    assertThat(undone()).isEmpty();
+
+    engine().newAppend().appendFile(newFile()).commit();
+    engine().manageSnapshots().rollbackTo(root).commit();
+    assertThat(undone()).containsExactly(new Undone(5, 5));
   }
 
   @Test
@@ -63,6 +82,16 @@ final class UndoneVersionsTest extends HistoryFixture {
     both.commitTransaction();
 
     assertThat(undone()).isEmpty();
+  }
+
+  /** Answers with the root that takes their place. */
+  private long expireAllButTheLast() {
+    engine().updateProperties().set("history.expire.max-snapshot-age-ms", "30000").commit();
+    collect();
+    engine().updateProperties().remove("history.expire.max-snapshot-age-ms").commit();
+    long root = engine().currentSnapshot().parentId();
+    assertThat(engine().snapshot(root).summary()).containsEntry("firth.synthetic", "root");
+    return root;
   }
 
   private List<Long> threeVersions() {

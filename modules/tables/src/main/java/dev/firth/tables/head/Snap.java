@@ -127,6 +127,11 @@ public record Snap(
         : this;
   }
 
+  /** Whether its parent is a root that has taken over its changes. */
+  public boolean isTakenOver() {
+    return summary().has(FIRST_OPERATION);
+  }
+
   /** As one that an engine has expired, and that stays a moment for its child's sake. */
   public Snap expiredAt(long ms) {
     return withSummary(Map.of(EXPIRED, Long.toString(ms)));

@@ -8,6 +8,7 @@ import dev.firth.tables.head.Snap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -49,8 +50,9 @@ public record Undone(long first, long last) {
             .filter(snap -> !snap.synthetic() || old.get(snap.id()) != null)
             .toList();
 
-    List<Undone> ranges = plus(earlier, fork.sequence() + 1, from.sequence());
-    for (Snap left : only(wasOnMain, isOnMain, old)) {
+    List<Snap> leaving = only(wasOnMain, isOnMain, old);
+    List<Undone> ranges = plus(earlier, firstVersionAfter(fork, leaving), from.sequence());
+    for (Snap left : leaving) {
       if (left.sequence() > fork.sequence() && picked(left, old).orElse(null) instanceof Long one) {
         ranges = plus(ranges, one, one);
       }
@@ -62,6 +64,16 @@ public record Undone(long first, long last) {
       }
     }
     return ranges;
+  }
+
+  /** A root may have the rows of a later version than its own, so its child says where it ends. */
+  private static long firstVersionAfter(Snap fork, List<Snap> leaving) {
+    return leaving.stream()
+        .filter(
+            snap -> fork.isRoot() && !snap.synthetic() && Objects.equals(snap.parent(), fork.id()))
+        .mapToLong(child -> child.sequence() + (child.isTakenOver() ? 1 : 0))
+        .findFirst()
+        .orElse(fork.sequence() + 1);
   }
 
   /** A snapshot also brings the versions before it that have been thinned out or have expired. */
