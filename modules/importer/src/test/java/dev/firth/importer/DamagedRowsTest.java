@@ -5,15 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import de.siegmar.fastcsv.writer.QuoteStrategies;
 import dev.firth.importer.text.ReadOptions;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,6 +135,34 @@ class DamagedRowsTest {
 
     assertThatThrownBy(() -> sample(text).rows("id long, note string"))
         .hasMessageContaining("line 3");
+  }
+
+  /** So a reader that noticed those tears would refuse this sound file. */
+  @Test
+  void aNoteThatEndsItsLineIsWrittenAsTwoTornLinesAre() throws IOException {
+    String torn =
+        quoted("id|note", "1|a")
+            + quoted("2|today").substring(0, 7)
+            + "\n"
+            + quoted("3|c").charAt(0)
+            + "\n"
+            + quoted("4|b");
+
+    assertThat(torn).isEqualTo(quoted("id|note", "1|a", "2|to\n", "4|b"));
+    assertThat(sample(torn).sorted("id long, note string", Long.MAX_VALUE, 1).bad()).isEmpty();
+  }
+
+  /** As a library writes these rows, whose cells are parted by bars. */
+  private static String quoted(String... rows) throws IOException {
+    StringWriter text = new StringWriter();
+    try (CsvWriter csv =
+        CsvWriter.builder()
+            .quoteStrategy(QuoteStrategies.ALWAYS)
+            .lineDelimiter(LineDelimiter.LF)
+            .build(text)) {
+      Stream.of(rows).forEach(row -> csv.writeRecord(row.split("\\|", -1)));
+    }
+    return text.toString();
   }
 
   @Test
