@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
@@ -274,6 +275,45 @@ def test_a_file_whose_rows_the_table_has_is_not_loaded_again(
 
     cluster.firth(*nightly, "--allow-copies")
     assert numbers(cluster, table) == [0, 0]
+
+
+def test_a_log_that_grew_and_was_rotated_is_not_loaded_whole_again(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    log = tmp_path / "app.csv"
+    log.write_text("n\n0\n")
+    if not subprocess.run(["stat", "-c%W", log], capture_output=True).stdout.strip(b"0\n"):
+        pytest.skip("This file system does not tell when a file was made")
+    nightly = "import", table, str(tmp_path), "--new-files", "--skip-changed"
+    cluster.firth(*nightly)
+    with log.open("a") as more:
+        more.write("1\n")
+    rotated = log.rename(tmp_path / "app-1.csv")
+
+    assert "--allow-copies" in refusal(cluster, *nightly)
+
+    rotated.unlink()
+    (tmp_path / "rest.csv").write_text("n\n1\n")
+    cluster.firth(*nightly)
+    assert numbers(cluster, table) == [0, 1]
+
+
+def test_copies_that_arrive_for_one_run_stop_it_too(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    for name in "a", "b":
+        (tmp_path / f"quiet-{name}.csv").write_text("day,n\n")
+    nightly = "import", table, str(tmp_path), "--new-files"
+    for night in 0, 1:
+        arrive(tmp_path, night)
+        copy = shutil.copyfile(tmp_path / f"{night}.csv", tmp_path / "copy.csv")
+
+        assert f"such as {tmp_path}/{night}.csv and {copy}" in refusal(cluster, *nightly)
+
+        if night == 0:
+            copy.unlink()
+        cluster.firth(*nightly, *["--allow-copies"] * night)
+    assert numbers(cluster, table) == [0, 1, 1]
 
 
 def test_equal_files_without_rows_or_of_other_days_stop_no_night(

@@ -18,6 +18,29 @@ The planner gives each file *aliases*, and nodes no longer know what they mean. 
 
 **Cost,** by arithmetic: planning makes up to two reads of each new object, which at 50 ms is under three minutes for 100,000. A source that repeats a file, or changes only the middle of one, needs the option. The record has up to five entries for a file, where 0.4.0 had one, and a commit of two million local files under column folders holds about 600 MB. Dated folders no longer spare a job the reading of old runs, unless it allows copies. `firth write` makes one or two more puts for each file, whose objects stay until the table is purged.
 
-**Left as it is:** two copies that arrive for the same run are both loaded, as in any import.
-
 **Tests:** in `test_import_nightly.py`, `test_a_file_whose_rows_the_table_has_is_not_loaded_again` and the two after it. The first was expected to fail before, and then asked for a silent skip.
+
+## Copies that arrive for one run
+
+The first fix compared new files only with what the table had. So `a.csv` and `a (1).csv` stopped the job if a night lay between them, and otherwise doubled their rows.
+
+**Fix.** The planner also compares the new files with each other, by the same rule, and names a pair. That takes no further read, unless two look alike. An import without `--new-files` still loads every file that it is given, as it promises.
+
+**Test:** `test_copies_that_arrive_for_one_run_stop_it_too`, which fails without the fix.
+
+## A log that grew, and was then rotated
+
+The second test of the operator's tools suspected this, and it reproduced. A loaded `app.csv` got another line and became `app-1.csv`. It had a new name, size and end, so its old rows were loaded again.
+
+**Fix.** A file on a disk has one more alias: its device, its inode and the time when that was made. A match stops the job, as for a copy. [An earlier fix](import-moved-files.md) rejected the inode since it is used again, which the time settles.
+
+| Option | Verdict |
+|---|---|
+| Compare only the first 4 KB | A header of that length would stop every night, and a shorter file would not be known |
+| Compare the new file's start with the loaded file | The record holds only hashes, so the planner does not know that file's length |
+
+**Cost:** one more `stat`, and 16 more bytes in the record, for each file on a disk.
+
+It still counts as new if it was copied and changed, if its disk has got another device number, or if its file system keeps no time of creation. A changed copy is the same file as a new export that begins with the same rows.
+
+**Test:** `test_a_log_that_grew_and_was_rotated_is_not_loaded_whole_again`, which fails without the fix.

@@ -6,6 +6,9 @@ import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
@@ -19,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Gives a file the aliases by which a table knows it under another path.
  *
  * @param bytes a digest of its first and last 4 KB, or null if it is empty
+ * @param inode its inode and when that was made, or null if it is empty or they are not known
  */
-record FileSample(InputFile file, @Nullable String bytes) {
+record FileSample(InputFile file, @Nullable String bytes, @Nullable String inode) {
   private static final int END_BYTES = 4096;
   private static final int READERS = 64;
 
@@ -31,7 +35,8 @@ record FileSample(InputFile file, @Nullable String bytes) {
         READERS,
         first -> {
           for (int i = first; i < samples.length; i += READERS) {
-            samples[i] = new FileSample(files.get(i), bytesOf(files.get(i), inputs));
+            InputFile file = files.get(i);
+            samples[i] = new FileSample(file, bytesOf(file, inputs), inodeOf(file));
           }
         });
     return List.of(samples);
@@ -49,27 +54,41 @@ record FileSample(InputFile file, @Nullable String bytes) {
    * @param sameFolders whether it holds only under folders that give columns the same values
    */
   List<String> moved(boolean sameFolders) {
-    return Inputs.onStore(file.uri()) ? List.of() : alias("at " + file.modifiedMs(), sameFolders);
+    return Inputs.onStore(file.uri())
+        ? List.of()
+        : alias(content("at " + file.modifiedMs()), sameFolders);
   }
 
   /** As {@link #moved}, for the alias that it shares with its copies. */
   List<String> copied(boolean sameFolders) {
-    return alias("", sameFolders);
+    return alias(content(""), sameFolders);
+  }
+
+  /**
+   * The aliases of a loaded file whose rows it may repeat: as a copy, or as that file grown and
+   * moved.
+   */
+  List<String> origins() {
+    return Stream.concat(copied(true).stream(), alias(inode, true).stream()).toList();
   }
 
   /** The file for a plan, whose commit is refused if the table has had one of these aliases. */
   InputFile knownBy(List<String> own) {
     return file.withAliases(
         own,
-        Stream.of(moved(true), moved(false), copied(true), copied(false))
+        Stream.of(moved(true), moved(false), origins(), copied(false))
             .flatMap(List::stream)
             .distinct()
             .filter(alias -> !own.contains(alias))
             .toList());
   }
 
-  private List<String> alias(String time, boolean sameFolders) {
-    if (bytes == null) {
+  private @Nullable String content(String time) {
+    return bytes == null ? null : file.size() + " " + bytes + " " + time;
+  }
+
+  private List<String> alias(@Nullable String identity, boolean sameFolders) {
+    if (identity == null) {
       return List.of();
     }
     String folders =
@@ -78,7 +97,7 @@ record FileSample(InputFile file, @Nullable String bytes) {
             .results()
             .map(MatchResult::group)
             .collect(Collectors.joining());
-    return List.of(digest((file.size() + " " + bytes + " " + time + folders).getBytes(UTF_8)));
+    return List.of(digest((identity + folders).getBytes(UTF_8)));
   }
 
   private static @Nullable String bytesOf(InputFile file, Inputs inputs) throws IOException {
@@ -89,6 +108,21 @@ record FileSample(InputFile file, @Nullable String bytes) {
     return file.size() <= END_BYTES
         ? start
         : start + digest(inputs.read(file, file.size() - END_BYTES, END_BYTES));
+  }
+
+  /**
+   * Inodes are used again, so one counts only with its time. Where a file system keeps none, Java
+   * gives that of the last change.
+   */
+  private static @Nullable String inodeOf(InputFile file) throws IOException {
+    if (file.size() == 0 || Inputs.onStore(file.uri())) {
+      return null;
+    }
+    BasicFileAttributes found =
+        Files.readAttributes(Path.of(file.uri()), BasicFileAttributes.class);
+    return found.fileKey() == null || found.creationTime().toMillis() <= 0
+        ? null
+        : found.fileKey() + " made " + found.creationTime();
   }
 
   /** It is short, since a plan may have millions. */

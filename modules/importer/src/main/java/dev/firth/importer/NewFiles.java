@@ -1,8 +1,11 @@
 package dev.firth.importer;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import dev.firth.client.FirthClient;
+import dev.firth.importer.input.BadRows;
 import dev.firth.importer.input.InputFile;
 import dev.firth.importer.input.Inputs;
 import dev.firth.importer.schema.NameSpellings;
@@ -11,9 +14,14 @@ import dev.firth.importer.text.FileColumns.Folder;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -48,8 +56,14 @@ record NewFiles(FirthClient client, Inputs inputs, Job job) {
       return fresh.stream().map(one -> one.knownBy(moved.apply(one))).toList();
     }
 
-    Set<InputFile> copies = ask(fresh, one -> one.copied(true)).changed();
-    requireNoRows(copies);
+    Set<InputFile> copies = ask(fresh, FileSample::origins).changed();
+    Set<InputFile> repeated = withRows(copies, fresh);
+    if (!repeated.isEmpty()) {
+      throw mayBeCopies(
+          "%d file(s) look like copies of files whose rows table %s has had: %s"
+              .formatted(repeated.size(), job.table(), LoadedInputs.some(repeated)));
+    }
+    requireNoCopiesAmong(fresh);
     Set<String> rowless = uris(copies);
     return fresh.stream()
         .map(
@@ -57,7 +71,7 @@ record NewFiles(FirthClient client, Inputs inputs, Job job) {
                 one.knownBy(
                     rowless.contains(one.file().uri())
                         ? moved.apply(one)
-                        : Stream.concat(moved.apply(one).stream(), one.copied(true).stream())
+                        : Stream.concat(moved.apply(one).stream(), one.origins().stream())
                             .toList()))
         .toList();
   }
@@ -109,17 +123,44 @@ record NewFiles(FirthClient client, Inputs inputs, Job job) {
     return new Likeness(sample.moved(false), columns.folders().stream().map(Folder::name).toList());
   }
 
+  private void requireNoCopiesAmong(List<FileSample> fresh) throws IOException {
+    Map<String, InputFile> firstByAlias = new HashMap<>();
+    Map<InputFile, InputFile> originals = new LinkedHashMap<>();
+    for (FileSample one : fresh) {
+      for (String alias : one.copied(true)) {
+        if (firstByAlias.putIfAbsent(alias, one.file()) instanceof InputFile first) {
+          originals.put(one.file(), first);
+        }
+      }
+    }
+    Set<InputFile> copies = withRows(originals.keySet(), fresh);
+    if (!copies.isEmpty()) {
+      InputFile copy = copies.iterator().next();
+      throw mayBeCopies(
+          "%d new file(s) look like copies of other new ones, such as %s and %s"
+              .formatted(copies.size(), requireNonNull(originals.get(copy)).uri(), copy.uri()));
+    }
+  }
+
   /**
    * Nothing tells a copy from a new export of equal rows, so neither is loaded or left out unasked.
-   * Without rows, as on a quiet day, it makes no difference.
    */
-  private void requireNoRows(Set<InputFile> copies) throws IOException {
+  private static FirthException mayBeCopies(String finding) {
+    return new FirthException(
+        ErrorCode.CONFLICT,
+        finding
+            + ". If they are, move the copies out of the job's inputs. If their rows are new, give --allow-copies");
+  }
+
+  /** A copy without rows, as on a quiet day, makes no difference. */
+  private Set<InputFile> withRows(Set<InputFile> copies, List<FileSample> fresh)
+      throws IOException {
     if (copies.isEmpty()) {
-      return;
+      return Set.of();
     }
-    Schema schema = SchemaParser.fromJson(client.catalog().schema(job.table()));
+    Schema schema = schemaFor(fresh);
     Readers readers = new Readers(inputs, job.read(), _ -> {});
-    Set<InputFile> filled = ConcurrentHashMap.newKeySet();
+    Set<InputFile> filled = new ConcurrentSkipListSet<>(Comparator.comparing(InputFile::uri));
     Parallel.each(
         List.copyOf(copies),
         READS_AT_ONCE,
@@ -128,11 +169,18 @@ record NewFiles(FirthClient client, Inputs inputs, Job job) {
             filled.add(file);
           }
         });
-    if (!filled.isEmpty()) {
-      throw new FirthException(
-          ErrorCode.CONFLICT,
-          "%d file(s) look like copies of files whose rows table %s has had: %s. If they are, move them out of the job's inputs. If their rows are new, give --allow-copies"
-              .formatted(filled.size(), job.table(), LoadedInputs.some(filled)));
+    return filled;
+  }
+
+  /** The table's schema, or the one that this job would make it with. */
+  private Schema schemaFor(List<FileSample> fresh) throws IOException {
+    Optional<String> existing = Planner.unlessMissing(() -> client.catalog().schema(job.table()));
+    if (existing.isPresent()) {
+      return SchemaParser.fromJson(existing.get());
     }
+    Readers readers =
+        new Readers(inputs, job.read(), _ -> {})
+            .settingAside(new BadRows(requireNonNullElse(job.maxBadRows(), 0L)));
+    return Planner.newSchema(job, fresh.stream().map(FileSample::file).toList(), readers);
   }
 }

@@ -301,10 +301,7 @@ public final class Planner {
           Units.of(existing.get(), files, readers),
           false);
     }
-    Schema schema =
-        job.schema() == null
-            ? readers.infer(files)
-            : SchemaParser.fromJson(Catalog.schemaOf(job.schema()));
+    Schema schema = newSchema(job, files, readers);
     PartitionSpec spec = Partitioning.parse(schema, job.partitionBy());
     if (job.load().mode() == Load.Mode.REPLACE_PARTITIONS && spec.isUnpartitioned()) {
       throw new IllegalArgumentException(
@@ -326,6 +323,12 @@ public final class Planner {
             .withProperties(properties),
         units,
         inferred);
+  }
+
+  static Schema newSchema(Job job, List<InputFile> files, Readers readers) throws IOException {
+    return job.schema() == null
+        ? readers.infer(files)
+        : SchemaParser.fromJson(Catalog.schemaOf(job.schema()));
   }
 
   static JsonNode metadata(FirthClient client, String table) {
