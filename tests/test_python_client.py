@@ -68,7 +68,7 @@ def test_a_write_of_no_rows_is_refused_under_a_used_id_and_uses_none(
     assert empty.result().parts == ()
     assert writer.written("r", {"w:1": []}) == [False]
 
-    for nothing in [], pa.table({"robot": pa.array([], pa.string())}):
+    for nothing in list[Any](), pa.table({"robot": pa.array([], pa.string())}):
         writer.write(nothing, id="w:1")
         with pytest.raises(firth.FirthError, match="was used for"):
             writer.flush()
