@@ -27,6 +27,9 @@ record Subscription(
   /** RE2/J copies what is repeated, so nested repeats could take any amount of memory. */
   private static final long MOST_EXPANDED_CHARS = 100_000;
 
+  /** RE2/J's matcher may recurse once for each, and must not overflow the stack. */
+  private static final int MOST_INSTRUCTIONS = 5_000;
+
   /** A heartbeat states only what has changed. */
   Subscription updatedBy(ConsumerGroupHeartbeatRequestData request) {
     return new Subscription(
@@ -55,17 +58,25 @@ record Subscription(
             .sum();
   }
 
+  private static RuntimeException tooLarge() {
+    return Errors.INVALID_REGULAR_EXPRESSION.exception(
+        "The pattern is too long, or repeats too much");
+  }
+
   private Pattern compile() {
     long expanded = pattern.length();
     for (var repeat = REPEAT.matcher(pattern); expanded <= MOST_EXPANDED_CHARS && repeat.find(); ) {
       expanded *= Math.max(1, Integer.parseInt(repeat.group(1)));
     }
     if (pattern.length() > GroupLimits.PATTERN_CHARS || expanded > MOST_EXPANDED_CHARS) {
-      throw Errors.INVALID_REGULAR_EXPRESSION.exception(
-          "The pattern is too long, or repeats too much");
+      throw tooLarge();
     }
     try {
-      return Pattern.compile(pattern);
+      Pattern compiled = Pattern.compile(pattern);
+      if (compiled.programSize() > MOST_INSTRUCTIONS) {
+        throw tooLarge();
+      }
+      return compiled;
     } catch (PatternSyntaxException e) {
       throw Errors.INVALID_REGULAR_EXPRESSION.exception(e.getMessage());
     }

@@ -111,6 +111,14 @@ class ConsumerProtocolTest extends GroupStories {
     assertThat(given(full("a", 1, kept.toArray(Integer[]::new)), 2)).hasSize(partitions);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20, 45})
+  void aPatternThatCouldOverflowTheStackIsRefused(int optionals) {
+    String pattern = "(" + ".?".repeat(optionals) + "){1000}";
+
+    expect(Errors.INVALID_REGULAR_EXPRESSION, full("a", 0).setSubscribedTopicRegex(pattern));
+  }
+
   @Test
   void aPatternFindsNewTablesAndPartitions() {
     var join = full("a", 0).setSubscribedTopicNames(List.of());
