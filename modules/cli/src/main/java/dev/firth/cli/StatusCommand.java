@@ -43,18 +43,19 @@ final class StatusCommand implements Callable<Integer> {
     try (FirthClient client = FirthClient.connect(node.settings())) {
       var answer = client.api().get("/api/cluster?from=" + from + "&filter=" + Api.segment(filter));
       ClusterStatus status = Json.MAPPER.treeToValue(answer, ClusterStatus.class);
-      output.print(
-          answer,
-          () ->
-              (outages(status)
-                      + damage(status)
-                      + refusals(status)
-                      + nodes(status)
-                      + tables(status)
-                      + handoffs(status))
-                  .stripTrailing());
+      output.print(answer, () -> describe(status));
     }
     return 0;
+  }
+
+  static String describe(ClusterStatus status) {
+    return (outages(status)
+            + damage(status)
+            + refusals(status)
+            + nodes(status)
+            + tables(status)
+            + handoffs(status))
+        .stripTrailing();
   }
 
   private static String damage(ClusterStatus status) {
@@ -82,7 +83,7 @@ final class StatusCommand implements Callable<Integer> {
     return columns(
         List.of("REFUSED WRITES", "TABLE", "CODE", "LATEST", "REASON"),
         status.refusals(),
-        status.refusals().size(),
+        status.refusalCount(),
         r ->
             Stream.of(
                     r.count(),
@@ -124,16 +125,19 @@ final class StatusCommand implements Callable<Integer> {
 
   private static String tables(ClusterStatus status) {
     return columns(
-        List.of("TABLE", "BUCKETS", "OWNERS", "MB/S", "OLDEST INVISIBLE"),
-        status.tables(),
-        status.tableCount(),
-        t ->
-            List.of(
-                t.name(),
-                t.bucketCount(),
-                t.buckets().stream().map(ClusterStatus.Bucket::node).distinct().count(),
-                (t.complete() ? "" : "at least ") + Units.megabytes(t.bytesPerSecond()),
-                (t.complete() ? "" : "at least ") + Units.seconds(t.oldestInvisibleMs())));
+            List.of("TABLE", "BUCKETS", "OWNERS", "MB/S", "OLDEST INVISIBLE"),
+            status.tables(),
+            status.tableCount(),
+            t ->
+                List.of(
+                    t.name(),
+                    t.bucketCount(),
+                    t.buckets().stream().map(ClusterStatus.Bucket::node).distinct().count(),
+                    (t.complete() ? "" : "at least ") + Units.megabytes(t.bytesPerSecond()),
+                    (t.complete() ? "" : "at least ") + Units.seconds(t.oldestInvisibleMs())))
+        + (status.laggingCount() > status.tables().size()
+            ? status.laggingCount() + " tables lag\n\n"
+            : "");
   }
 
   private static String handoffs(ClusterStatus status) {
