@@ -1,5 +1,7 @@
 package dev.firth.rows.text;
 
+import dev.firth.rows.format.LegacyReading;
+import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -31,6 +33,9 @@ public final class IsoTimes {
   private IsoTimes() {}
 
   static int epochDay(char[] text, int from, int to) {
+    if (isSigned(text, from, to)) {
+      return expandedDay(text, from, to);
+    }
     require(to - from == DATE_CHARS && text[from + 4] == '-' && text[from + 7] == '-');
     int year = 100 * pair(text, from) + pair(text, from + 2);
     return epochDay(year, pair(text, from + 5), pair(text, from + 8));
@@ -58,13 +63,44 @@ public final class IsoTimes {
   }
 
   static long epochMicros(char[] text, int from, int to, boolean truncates) {
+    if (isSigned(text, from, to)) {
+      return expandedMicros(text, from, to, truncates);
+    }
     int at = Math.min(to, from + DATE_CHARS);
-    long midnight = epochDay(text, from, at) * DAY_MICROS;
+    return epochDay(text, from, at) * DAY_MICROS + afterDate(text, at, to, truncates);
+  }
+
+  /** A year outside 0 to 9999 is written in the expanded form, with its sign. */
+  private static boolean isSigned(char[] text, int from, int to) {
+    return from < to && (text[from] == '+' || text[from] == '-') && !LegacyReading.isActive();
+  }
+
+  private static int expandedDay(char[] text, int from, int to) {
+    try {
+      return Math.toIntExact(LocalDate.parse(new String(text, from, to - from)).toEpochDay());
+    } catch (DateTimeException | ArithmeticException _) {
+      throw new Malformed();
+    }
+  }
+
+  private static long expandedMicros(char[] text, int from, int to, boolean truncates) {
+    int yearChars = new String(text, from, to - from).indexOf('-', 1);
+    require(yearChars > 0);
+    int at = Math.min(to, from + yearChars + "-01-05".length());
+    BigInteger micros =
+        BigInteger.valueOf(expandedDay(text, from, at))
+            .multiply(BigInteger.valueOf(DAY_MICROS))
+            .add(BigInteger.valueOf(afterDate(text, at, to, truncates)));
+    require(micros.bitLength() < Long.SIZE);
+    return micros.longValue();
+  }
+
+  private static long afterDate(char[] text, int at, int to, boolean truncates) {
     if (at == to) {
-      return midnight;
+      return 0;
     }
     require(text[at] == 'T' || text[at] == ' ' || text[at] == 't');
-    return midnight + time(text, at + 1, to, true, truncates);
+    return time(text, at + 1, to, true, truncates);
   }
 
   private static long time(char[] text, int from, int to, boolean zoned, boolean truncates) {

@@ -122,7 +122,6 @@ final class TypedValues {
       switch (value.type) {
         case "double" -> Values.putNearest(field, Double.parseDouble(value.text), out);
         case "integer" -> putInteger(field, value.text, out);
-        // Unlike the parser of plain JSON, these take years of more than four digits.
         case "date" -> out.putInt(Math.toIntExact(LocalDate.parse(value.text).toEpochDay()));
         case "timestamp" ->
             out.putLong(DateTimeUtil.microsFromTimestamp(LocalDateTime.parse(value.text)));
