@@ -72,4 +72,9 @@ def test_clients_wait_until_the_lost_revocations_are_made_again(tmp_path: Path) 
             assert producer.flush(120) == 0
             assert outcomes == [None]
             writer.flush()
-            assert cluster.firth("scan", TABLE, "--count", "--token", admin).stdout.strip() == "2"
+
+            def numbers() -> list[int] | None:
+                rows = cluster.catalog(token=admin).load_table(TABLE).scan().to_arrow()
+                return sorted(rows["n"].to_pylist()) if rows.num_rows >= 2 else None
+
+            assert eventually(numbers, "both rows to be visible") == [1, 2]

@@ -19,3 +19,4 @@
 **Limit:** the admin must know what was revoked, or replace the keys. A revoked subject that can still get a new admin's token is not held back.
 
 **Tests:** `SharedRulesTest.aRestoreLetsNoTokenInThatWasRevokedAfterTheBackup`, which was expected to fail in an earlier form, two in `TokensTest`, and `test_restored_tokens.py`, in which the Python client and librdkafka wait through the hold.
+The last failed once on crowded cores, after the hold was lifted. Only the node's log was kept, and showed nothing wrong. The test had counted the rows as soon as they were acknowledged, and now waits until they are visible.
