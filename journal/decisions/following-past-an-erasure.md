@@ -32,14 +32,14 @@ This works because thinning never joins a version that takes rows away.
 | An erasure, while a delete file may have applied to it | Yes, as the copy also lacks the hidden rows |
 | A version whose counts do not add up, or whose files cannot be read | Up to that version's offsets. Damage must not hold an erasure up. No test covers this. |
 
-The floor also takes rows that the table still has. One deleted and one erased row cost a follower all 98 others, and that is **still open**. Four ways around it were weighed, and none was built.
+The floor also takes rows that the table still has. One deleted and one erased row cost a follower all 98 others, so removed files are [now copied](../bugs/erasure-gave-up-offsets.md), and the floor rises only where that fails. These four ways had been weighed, and the third was built with a check for its risk.
 
 | Way | Why not |
 |---|---|
 | Pass over what engines removed, and read their rewritten files | A follower would miss deleted rows with no error, and get updated values under old offsets. |
 | Refuse only the ranges that are gone | A Kafka consumer with `auto.offset.reset=earliest` would read up to the first of them, and start again, for ever. |
 | Keep a copy of each removed file, without the matching rows | An `UPDATE` can make a row match. Its first form then does not, and would stay on the store and reach followers. A rewrite for a `DELETE` looks the same in the history, and an engine need not keep a row's offset. |
-| Keep such copies only of files that were dropped whole | That would be safe, and is the fix left to try. It does not help the case above. With one day's retention, each erasure would copy four days of rows. |
+| Keep such copies only of files that were dropped whole | That would be safe, but it does not help the case above. With one day's retention, each erasure would copy four days of rows. |
 
 A manifest's bounds would have saved opening the files. But they mix buckets, so dropping one old file of a busy bucket would take all of a quiet one's offsets.
 

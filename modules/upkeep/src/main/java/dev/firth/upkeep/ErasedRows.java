@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expression;
@@ -198,27 +197,15 @@ final class ErasedRows {
     }
     int bucketId = columns.findField(StreamLayout.BUCKET_COLUMN).fieldId();
     int offsetId = columns.findField(StreamLayout.OFFSET_COLUMN).fieldId();
-    // One set for each bit of a bucket's number takes far less room than a number for each row.
-    List<BitSet> bucketBits =
-        Stream.generate(BitSet::new)
-            .limit(Integer.SIZE - Integer.numberOfLeadingZeros(ends.size()))
-            .toList();
+    RowBuckets buckets = new RowBuckets(ends.size());
     BiPredicate<@Nullable Object, Integer> noteBucket =
         (value, position) -> {
-          int bucket = value == null ? 0 : Math.floorMod((int) value, ends.size());
-          for (int bit = 0; bit < bucketBits.size(); bit++) {
-            bucketBits.get(bit).set(position, ((bucket >> bit) & 1) == 1);
-          }
+          buckets.set(position, value == null ? 0 : Math.floorMod((int) value, ends.size()));
           return value != null;
         };
     BiPredicate<@Nullable Object, Integer> isLater =
-        (value, position) -> {
-          int bucket = 0;
-          for (int bit = 0; bit < bucketBits.size(); bit++) {
-            bucket |= bucketBits.get(bit).get(position) ? 1 << bit : 0;
-          }
-          return value instanceof Long offset && offset >= ends.get(bucket);
-        };
+        (value, position) ->
+            value instanceof Long offset && offset >= ends.get(buckets.get(position));
     return select(file, bucketId, positions, noteBucket)
         .thenCompose(streamed -> select(file, offsetId, streamed, isLater))
         .thenApply(

@@ -16,6 +16,7 @@ import dev.firth.tables.TableFiles.NewFile;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Waves;
 import dev.firth.tables.manifest.DeleteEntry;
+import dev.firth.tables.replay.RemovedFiles;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -99,6 +101,24 @@ final class FileEraser {
                                 ? rows.doubtfulIn(file, Long.MAX_VALUE)
                                 : completedFuture(sure))
                     .thenApply(positions -> !positions.isEmpty()));
+  }
+
+  <T> CompletableFuture<T> open(
+      RemovedFiles.File file, Function<ParquetObject, CompletableFuture<T>> work) {
+    return ParquetObject.use(source, file.uri(), file.bytes(), work);
+  }
+
+  /** Uploads a copy of a node's file that is for no version, and answers with its size. */
+  CompletableFuture<Long> copyTo(
+      String key,
+      Definition table,
+      RemovedFiles.File original,
+      ParquetObject file,
+      BitSet omitted) {
+    return context
+        .loop()
+        .background(() -> file.asStoredFile().orElseThrow())
+        .thenCompose(stored -> merger.copyTo(key, table, original, stored, omitted));
   }
 
   /** Answers with nothing if the file has none of the rows. Uploads are added to the job's keys. */

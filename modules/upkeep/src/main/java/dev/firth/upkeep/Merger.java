@@ -14,7 +14,9 @@ import dev.firth.tables.DataKey;
 import dev.firth.tables.Definition;
 import dev.firth.tables.TableFiles;
 import dev.firth.tables.TableFiles.NewFile;
+import dev.firth.tables.replay.RemovedFiles;
 import dev.firth.tables.rules.StreamRules;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.PartitionSpec;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,7 +71,7 @@ final class Merger {
     }
   }
 
-  private record Input(SmallFile file, StoredFile stored, BitSet omitted) {}
+  private record Input(DataFile file, StoredFile stored, BitSet omitted) {}
 
   /** Inputs that become one file. */
   private static final class Batch {
@@ -85,7 +89,7 @@ final class Merger {
 
     void add(Input input) {
       inputs.add(input);
-      storedBytes += input.file.bytes();
+      storedBytes += input.file.fileSizeInBytes();
       plainBytes += input.stored.plainBytes();
       decodedBytes += input.stored.groupBytes();
     }
@@ -128,7 +132,7 @@ final class Merger {
       Job job, TableFiles.LiveFile live, StoredFile stored, BitSet omitted) {
     SmallFile file = SmallFile.of(live, 0);
     Batch batch = new Batch();
-    batch.add(new Input(file, stored, omitted));
+    batch.add(new Input(file.live().file(), stored, omitted));
     boolean full =
         DataKey.parse(context.storage().uri(job.table.dataPrefix()), file.uri())
             .map(DataKey::full)
@@ -146,6 +150,37 @@ final class Merger {
                             full)));
   }
 
+  /** As {@link #copyWithout}, for a copy that no manifest will list. Answers with its size. */
+  CompletableFuture<Long> copyTo(
+      String key, Definition table, RemovedFiles.File file, StoredFile stored, BitSet omitted) {
+    PartitionSpec none = PartitionSpec.unpartitioned();
+    DataFile data =
+        DataFiles.builder(none)
+            .withPath(file.uri())
+            .withFileSizeInBytes(file.bytes())
+            .withRecordCount(stored.rows())
+            .build();
+    Batch batch = new Batch();
+    batch.add(new Input(data, stored, omitted));
+    return memory.run(
+        file.bytes(),
+        () ->
+            merge(StreamRules.layout(table).in(none), batch)
+                .thenCompose(
+                    found -> {
+                      ByteBuf copy =
+                          found
+                              .orElseThrow(() -> new ObstacleException(file.uri() + " is damaged"))
+                              .bytes();
+                      long bytes = copy.readableBytes();
+                      return context
+                          .storage()
+                          .put(key, copy)
+                          .whenComplete((_, _) -> copy.release())
+                          .thenApply(_ -> bytes);
+                    }));
+  }
+
   /** Adds what comes of the merge to the job: a file for each schema that its inputs are in. */
   private CompletableFuture<Void> run(Job job, Tiers.Merge merge) {
     return memory.run(
@@ -157,14 +192,14 @@ final class Merger {
                     inputs -> {
                       Set<String> opened =
                           inputs.stream()
-                              .map(input -> input.file.uri())
+                              .map(input -> input.file.location())
                               .collect(Collectors.toSet());
                       merge.files().stream()
                           .filter(file -> !opened.contains(file.uri()))
                           .forEach(job.unreadable::add);
                       Gate inTurn = new Gate(1);
                       return Futures.each(
-                          batches(inputs), batch -> inTurn.run(1, () -> write(job, batch)));
+                          batches(inputs), batch -> inTurn.run(1, () -> write(job, merge, batch)));
                     }));
   }
 
@@ -180,7 +215,7 @@ final class Merger {
         if (stored.rows() != file.live().file().recordCount()) {
           throw new IllegalArgumentException("Its rows are not as many as its manifest says");
         }
-        inputs.add(new Input(file, stored, new BitSet()));
+        inputs.add(new Input(file.live().file(), stored, new BitSet()));
       } catch (IllegalArgumentException unreadable) {
         LOG.warn("Cannot compact {}: {}", file.uri(), unreadable.getMessage());
       }
@@ -202,8 +237,11 @@ final class Merger {
     return batches;
   }
 
-  private CompletableFuture<Void> write(Job job, Batch batch) {
-    List<SmallFile> inputs = batch.inputs.stream().map(Input::file).toList();
+  private CompletableFuture<Void> write(Job job, Tiers.Merge merge, Batch batch) {
+    Set<String> uris =
+        batch.inputs.stream().map(input -> input.file.location()).collect(Collectors.toSet());
+    List<SmallFile> inputs =
+        merge.files().stream().filter(file -> uris.contains(file.uri())).toList();
     return merge(job, batch)
         .thenCompose(
             merged -> {
@@ -217,6 +255,11 @@ final class Merger {
   }
 
   private CompletableFuture<Optional<EncodedFile>> merge(Job job, Batch batch) {
+    PartitionSpec spec = job.table.specWithItsColumns(batch.inputs.getFirst().file.specId());
+    return merge(StreamRules.layout(job.table).in(spec), batch);
+  }
+
+  private CompletableFuture<Optional<EncodedFile>> merge(StreamLayout layout, Batch batch) {
     long heapBytes = batch.decodedBytes + Math.min(batch.storedBytes, AHEAD_BYTES);
     return decoding.run(
         heapBytes,
@@ -228,13 +271,12 @@ final class Merger {
                     context.loop(),
                     MemoryUse.MERGES,
                     heapBytes,
-                    () -> merge(job.table, batch.inputs)));
+                    () -> merge(layout, batch.inputs)));
   }
 
   /** Answers with nothing if an input is damaged, and fails if the store does. */
-  private CompletableFuture<Optional<EncodedFile>> merge(Definition table, List<Input> inputs) {
-    DataFile first = inputs.getFirst().file.live().file();
-    StreamLayout layout = StreamRules.layout(table).in(table.specWithItsColumns(first.specId()));
+  private CompletableFuture<Optional<EncodedFile>> merge(StreamLayout layout, List<Input> inputs) {
+    DataFile first = inputs.getFirst().file;
     List<StoredFile> files = inputs.stream().map(Input::stored).toList();
     return decode(
             () -> {
@@ -270,8 +312,9 @@ final class Merger {
     return Futures.map(
             wanted,
             read -> {
-              SmallFile file = inputs.get(read.input()).file;
-              return reads.range(file.uri(), file.bytes(), read.position(), read.length());
+              DataFile file = inputs.get(read.input()).file;
+              return reads.range(
+                  file.location(), file.fileSizeInBytes(), read.position(), read.length());
             })
         .thenCompose(
             ranges ->

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.tables.Flush;
+import dev.firth.tables.head.Keys;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -21,15 +22,20 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.data.Record;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Types;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -348,9 +354,15 @@ class ReplayTest {
     assertThat(node.loop.await(follower.byOffset(0, 0, PAGE))).isEqualTo(Map.of(5L, 5));
   }
 
+  static Stream<Arguments> waysToLeave() {
+    return Stream.of("delete", "delete file", "compaction", "joined compaction", "retention")
+        .flatMap(way -> Stream.of(Arguments.of(way, false), Arguments.of(way, true)));
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"delete", "delete file", "compaction", "joined compaction", "retention"})
-  void anErasureMakesNoGapOfRowsThatLeftInAnotherWay(String way) throws IOException {
+  @MethodSource("waysToLeave")
+  void anErasureMakesNoGapOfRowsThatLeftInAnotherWay(String way, boolean together)
+      throws IOException {
     Engine engine =
         new Engine(
             node,
@@ -379,10 +391,18 @@ class ReplayTest {
               .set("firth.retention.ms", "" + HOUR_MS)
               .commit();
       default ->
-          engine.table().newRewrite().deleteFile(file).addFile(engine.upload("merged", 2)).commit();
+          engine
+              .table()
+              .newRewrite()
+              .deleteFile(file)
+              .addFile(
+                  engine.upload(
+                      "merged",
+                      engine.rows().stream().filter(row -> (int) row.getField("n") < 0).toList()))
+              .commit();
     }
     // An engine's latest version is never joined.
-    engine.table().newAppend().appendFile(engine.upload("later", 2)).commit();
+    engine.table().newAppend().appendFile(engine.upload("later", 1)).commit();
     for (int i = 0; i < 10; i++) {
       write(2, () -> 1 + next % 2, 0);
     }
@@ -393,21 +413,25 @@ class ReplayTest {
           .isNotEmpty()
           .allMatch(s -> s.summary().containsKey("firth.synthetic"));
     }
+    if (together) {
+      ErasureTest.call(node, "PUT", "7-" + next, "{'where': ['robot=7']}");
+    }
     erase(1);
     erase(7);
 
     Follower follower = follower(16 << 20);
-    assertFails(() -> follower.page(0, 3, PAGE), ErrorCode.OFFSET_NOT_KEPT, "earliest is 4");
-    assertThat(node.loop.await(follower.byOffset(0, 4, PAGE)))
-        .isEqualTo(survivors(0, 4))
-        .hasSize(10);
+    Map<Long, Integer> expected = survivors(0, 4);
+    assertThat(node.loop.await(follower.byOffset(0, 4, PAGE))).isEqualTo(expected).hasSize(10);
+    if (together) {
+      assertFails(() -> follower.page(0, 3, PAGE), ErrorCode.OFFSET_NOT_KEPT, "earliest is 4");
+    } else {
+      expected.putAll(Map.of(0L, 50, 1L, 51, 3L, -2));
+      assertThat(node.loop.await(follower.byOffset(0, 0, PAGE))).isEqualTo(expected);
+    }
     assertThat(follower.numbers(1, 0, PAGE)).hasSize(50);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An erasure gives up every offset up to the last row that an engine removed",
-      withExceptions = AssertionError.class)
   void rowsBeforeOneThatAnEngineDeletedCanBeFollowedAfterAnErasure() {
     Engine engine = new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
     write(2, () -> 2, 0);
@@ -418,6 +442,102 @@ class ReplayTest {
     erase(1);
 
     assertThat(follower(16 << 20).earliest(0)).as("after the erasure").isZero();
+  }
+
+  @Test
+  void rowsThatAnEngineRewroteAreFollowedAsLoggedUntilTheyExpire() throws IOException {
+    rewriteSixRows(row -> row.copy("n", -1));
+    Follower follower = follower(16 << 20);
+    for (int robot : List.of(1, 2)) {
+      erase(robot);
+      assertGivesAllButTheErased(follower);
+      assertThat(copiesForFollowers()).isOne();
+    }
+    node.loop.advance(4 * HOUR_MS);
+    assertGivesAllButTheErased(follower(16 << 20));
+
+    node.loop.advance(10 * HOUR_MS);
+    assertThat(follower.earliest(0)).isEqualTo(6);
+    assertThat(copiesForFollowers()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRowThatWasUpdatedToMatchIsNotKeptInItsLoggedForm(boolean keepsOffset) throws IOException {
+    rewriteSixRows(
+        row ->
+            row.getField("n").equals(4)
+                ? row.copy("robot", 9, "_offset", keepsOffset ? 4L : null)
+                : row);
+    erase(1);
+    assertThat(copiesForFollowers()).isOne();
+
+    erase(9);
+
+    assertThat(follower(16 << 20).earliest(0)).isGreaterThan(4);
+    assertThat(copiesForFollowers()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Erasures that overlap keep no copies of removed files",
+      withExceptions = AssertionError.class)
+  void erasuresThatOverlapKeepTheRowsThatAnEngineRewrote() throws IOException {
+    rewriteSixRows(row -> row);
+    eraseBesideAnother(1);
+    assertThat(follower(16 << 20).earliest(0)).isZero();
+  }
+
+  @Test
+  void onlyTheLatestOfVeryManyRemovedFilesAreKept() {
+    Engine engine = new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
+    for (int i = 0; i < 260; i++) {
+      write(2, () -> 1 + next % 2, 0);
+    }
+    engine.table().newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+    erase(1);
+
+    Follower follower = follower(16 << 20);
+    assertFails(() -> follower.page(0, 7, PAGE), ErrorCode.OFFSET_NOT_KEPT, "earliest is 8");
+    assertThat(node.loop.await(follower.byOffset(0, 8, PAGE))).isEqualTo(survivors(0, 8));
+  }
+
+  @Test
+  void aCopyThatNoRootNamesGoesWithTheNextErasure() {
+    new Engine(node, "firth.buckets", "1");
+    write(2, () -> 1 + next % 2, 0);
+    node.loop.await(
+        node.storage.put(Keys.followed(node.table().ref().uuid()) + "left.parquet", new byte[1]));
+    erase(1);
+    assertThat(copiesForFollowers()).isZero();
+  }
+
+  private void rewriteSixRows(UnaryOperator<Record> update) throws IOException {
+    Engine engine =
+        new Engine(
+            node,
+            "firth.buckets",
+            "1",
+            "firth.compaction.enabled",
+            "false",
+            "history.expire.max-snapshot-age-ms",
+            "" + 10 * HOUR_MS);
+    DataFile logged = node.firstFile(write(6, () -> 1 + next % 3, 0));
+    DataFile updated = engine.upload("updated", engine.rows().stream().map(update).toList());
+    Transaction statement = engine.table().newTransaction();
+    statement.newDelete().deleteFile(logged).commit();
+    statement.newAppend().appendFile(updated).commit();
+    statement.commitTransaction();
+  }
+
+  private int copiesForFollowers() {
+    return node.loop.await(node.storage.list(Keys.followed(node.table().ref().uuid()))).size();
+  }
+
+  private void eraseBesideAnother(int robot) {
+    ErasureTest.call(node, "PUT", "other-" + next, "{'where': ['robot=77']}");
+    erase(robot);
+    ErasureTest.awaitState(node, "other-" + next, "erased");
   }
 
   @Test
@@ -436,7 +556,7 @@ class ReplayTest {
 
     for (int erasures = 0; erasures < 2; erasures++) {
       write(6, () -> 1 + next % 3, 0);
-      erase(1);
+      eraseBesideAnother(1);
 
       Follower follower = follower(16 << 20);
       assertThat(follower.recordedTime(1, tooEarlyMs)).isGreaterThan(tooEarlyMs);
@@ -448,9 +568,6 @@ class ReplayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A joined snapshot has only the time of its last version",
-      withExceptions = AssertionError.class)
   void anErasureKeepsTheTimesAfterADeletedRowInThinnedHistory() {
     Engine engine =
         new Engine(

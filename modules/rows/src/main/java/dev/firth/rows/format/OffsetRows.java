@@ -36,6 +36,10 @@ public final class OffsetRows {
 
   /** All the rows, in order of offset. Throws if one is missing from its part, or comes twice. */
   public static OffsetRows sorted(List<OffsetRows> parts) {
+    return sorted(parts, false);
+  }
+
+  private static OffsetRows sorted(List<OffsetRows> parts, boolean mayOverlap) {
     long from = parts.stream().mapToLong(part -> part.from).min().orElseThrow();
     int count = parts.stream().mapToInt(part -> part.grows ? part.rows : part.offsets.length).sum();
     long[] order = new long[count];
@@ -61,12 +65,20 @@ public final class OffsetRows {
       OffsetRows part = parts.get(partNumber);
       int row = (int) next - firstOfPart[partNumber];
       if (all.rows > 0 && all.offset(all.rows - 1) == part.offset(row)) {
+        if (mayOverlap) {
+          continue;
+        }
         throw new IllegalArgumentException("Two rows have offset " + part.offset(row));
       }
       all.bytes.put(part.bytes, part.starts[row], part.starts[row + 1] - part.starts[row]);
       all.endRow(part.offset(row));
     }
     return all;
+  }
+
+  /** As {@link #sorted(List)}, but it takes one of the rows that share an offset. */
+  public static OffsetRows union(List<OffsetRows> parts) {
+    return sorted(parts, true);
   }
 
   /** Where the next row is written, before {@link #endRow}. */

@@ -11,6 +11,7 @@ import dev.firth.tables.TableFiles;
 import dev.firth.tables.head.Ancestry;
 import dev.firth.tables.head.Contents;
 import dev.firth.tables.head.ErasureMark;
+import dev.firth.tables.head.FollowedCopy;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Metadata;
@@ -292,7 +293,11 @@ final class TableDraft {
             : root.apply(cut.apply(), Set.of(), uploads.counter())
                 .filter(_ -> root.canFollow(before));
     ErasureMark mark = erasures.get(erase.id());
+    // Copies that were made before another erasure opened may have its rows.
+    boolean keepsCopies =
+        root != null && !FollowedCopy.in(root.added().getFirst().summary()).isEmpty();
     if (after.isEmpty()
+        || (keepsCopies && erasures.size() > 1)
         || mark == null
         || !Objects.equals(mark.sealed(), erase.sealed())
         || !cut.keepsCurrentVersion()

@@ -31,7 +31,9 @@ public final class Reach {
   private final Context context;
   private final ManifestIndex index;
   private final Set<String> metadata = new HashSet<>();
-  private final Set<String> statistics;
+
+  /** The files that no manifest lists. */
+  private final Set<String> unlisted;
 
   /** Enough manifests to hold every live file of every version, the newest first. */
   private final Map<String, Manifest> holders = new LinkedHashMap<>();
@@ -39,7 +41,7 @@ public final class Reach {
   private Reach(Context context, Definition definition, Metadata table) {
     this.index = context.index(definition);
     this.context = context;
-    this.statistics = Set.copyOf(table.statistics());
+    this.unlisted = Set.copyOf(table.unlistedFiles());
   }
 
   public static CompletableFuture<Reach> of(
@@ -72,7 +74,7 @@ public final class Reach {
    */
   public CompletableFuture<List<String>> unreached(Collection<String> files) {
     NavigableSet<String> left = new TreeSet<>(files);
-    statistics.forEach(left::remove);
+    unlisted.forEach(left::remove);
     left.removeIf(metadata::contains);
     Gate reading = new Gate(Waves.FILES);
     return Futures.each(

@@ -187,4 +187,9 @@ public final class Keys {
   public static String imported(UUID table) {
     return table(table) + "_imported/";
   }
+
+  /** The key prefix of the copies that an erasure keeps for followers. */
+  public static String followed(UUID table) {
+    return table(table) + "_followed/";
+  }
 }

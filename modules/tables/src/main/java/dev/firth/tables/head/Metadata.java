@@ -214,6 +214,17 @@ public record Metadata(
         .toList();
   }
 
+  /** The URIs of the files that it keeps outside its manifests. */
+  public List<String> unlistedFiles() {
+    return Stream.concat(
+            statistics().stream(),
+            snapshots().stream()
+                .filter(snap -> snap.parent() == null && snap.isRoot())
+                .flatMap(snap -> FollowedCopy.in(snap.summary()).stream())
+                .map(FollowedCopy::uri))
+        .toList();
+  }
+
   /** With more snapshots on the main branch. */
   public Metadata append(List<Snap> tail) {
     if (tail.isEmpty()) {

@@ -51,8 +51,8 @@ public record Released(int format, List<String> merged, List<String> changed, Li
         }
       }
     }
-    List<String> files = new ArrayList<>(before.statistics());
-    files.removeAll(after.statistics());
+    List<String> files = new ArrayList<>(before.unlistedFiles());
+    files.removeAll(after.unlistedFiles());
     return merged.isEmpty() && changed.isEmpty() && files.isEmpty()
         ? Optional.empty()
         : Optional.of(new Released(FORMAT, merged, changed, files));

@@ -11,10 +11,12 @@ import dev.firth.tables.commit.Refusals;
 import dev.firth.tables.commit.Splice;
 import dev.firth.tables.garbage.Reach;
 import dev.firth.tables.head.Ancestry;
+import dev.firth.tables.head.FollowedCopy;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Snap;
+import dev.firth.tables.replay.RemovedFiles;
 import dev.firth.tables.replay.SurvivorSurvey;
 import dev.firth.tables.replay.Survivors;
 import dev.firth.tables.rules.Expiry;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What an erasure needs of a table's head and history. Every call can be repeated. */
@@ -96,18 +99,29 @@ public final class TableErasures {
    * has changed.
    */
   public CompletableFuture<Long> expireBefore(
-      TableRef table, long sequence, String id, boolean force) {
+      TableRef table, long sequence, String id, boolean force, RemovedFiles.Copier copier) {
     // The survey may take long. The root is made from a later head, which leaves it little to add.
     SurvivorSurvey survey = new SurvivorSurvey(context.loop(), context.storage());
     return load(table)
-        .thenCompose(found -> survivors(survey, found, found.firstFrom(sequence).orElse(null)))
+        .thenCompose(
+            found -> survivors(survey, found, found.firstFrom(sequence).orElse(null), copier))
         .thenCompose(_ -> load(table))
         .thenCompose(
             found -> {
               Snap first = found.firstFrom(sequence).orElse(null);
               Long firstId = first == null ? null : first.id();
-              return survivors(survey, found, first)
-                  .thenCompose(survivors -> root(found, first, survivors))
+              return survivors(survey, found, first, copier)
+                  .thenCompose(
+                      survivors ->
+                          root(
+                              found,
+                              first,
+                              snap ->
+                                  survivors
+                                      .map(
+                                          left ->
+                                              FollowedCopy.stamp(left.stamp(snap), survey.copies()))
+                                      .orElse(snap)))
                   .thenApply(
                       root ->
                           new Change.EraseHistory(
@@ -127,21 +141,24 @@ public final class TableErasures {
 
   /** Empty if the table has no log, or needs no root. */
   private CompletableFuture<Optional<Survivors>> survivors(
-      SurvivorSurvey survey, Loaded found, @Nullable Snap first) {
+      SurvivorSurvey survey, Loaded found, @Nullable Snap first, RemovedFiles.Copier copier) {
     if (first == null || first.parent() == null || found.table.progress().buckets() == 0) {
       return completedFuture(Optional.empty());
     }
     StreamTable table = StreamTable.of(found.definition, found.table.progress());
     long nowMs = context.loop().wallMs();
+    // This expiry may take the files that show which logged rows another erasure has removed.
+    RemovedFiles.Copier ifAlone =
+        found.table.erasures().size() == 1 ? copier : _ -> completedFuture(Optional.empty());
     return context
         .loop()
         .background(() -> Expiry.kept(found.history, found.definition.properties(), nowMs))
-        .thenCompose(kept -> survey.upTo(table, found.history, first, kept.horizonMs()))
+        .thenCompose(kept -> survey.upTo(table, found.history, first, kept.horizonMs(), ifAlone))
         .thenApply(Optional::of);
   }
 
   private CompletableFuture<Optional<Splice>> root(
-      Loaded found, @Nullable Snap first, Optional<Survivors> survivors) {
+      Loaded found, @Nullable Snap first, UnaryOperator<Snap> stamp) {
     if (first == null || first.parent() == null) {
       return completedFuture(Optional.empty());
     }
@@ -154,9 +171,7 @@ public final class TableErasures {
                 Optional.of(
                     new Splice(
                         List.of(),
-                        root.added().stream()
-                            .map(snap -> survivors.map(left -> left.stamp(snap)).orElse(snap))
-                            .toList(),
+                        root.added().stream().map(stamp).toList(),
                         root.after(),
                         root.afterList(),
                         root.deadline(),

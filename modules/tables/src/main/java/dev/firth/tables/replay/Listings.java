@@ -5,6 +5,7 @@ import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.tables.DataKey;
 import dev.firth.tables.StreamTable;
+import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Snap;
 import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.EntryFormat.Status;
@@ -70,6 +71,46 @@ final class Listings {
   CompletableFuture<List<FlushedFile>> removed(StreamTable table, Manifest manifest) {
     String key = reads.key(manifest.uri()).orElseThrow();
     return read(key, manifest.length(), bytes -> files(table, manifest, Status.DELETED, bytes));
+  }
+
+  /** The files that a manifest removes, and that an engine may have written. */
+  CompletableFuture<List<RemovedFiles.File>> removedOfEngines(
+      StreamTable table, Manifest manifest) {
+    String imports = Keys.table(table.ref().uuid()) + "_import";
+    return read(
+        reads.key(manifest.uri()).orElseThrow(),
+        manifest.length(),
+        bytes -> {
+          List<RemovedFiles.File> files = new ArrayList<>();
+          EntryFormat.readBounded(
+              bytes,
+              manifest,
+              Status.DELETED,
+              entry -> {
+                String key = reads.key(entry.uri()).orElse("");
+                // An erasure names its copy of an engine's file like a full one of its own.
+                if (DataKey.parse(table.dataPrefix(), key)
+                    .map(DataKey::full)
+                    .orElse(!key.startsWith(imports))) {
+                  files.add(new RemovedFiles.File(entry.uri(), entry.bytes()));
+                }
+              });
+          return files;
+        });
+  }
+
+  List<FlushedFile> copies(Timeline timeline) {
+    return timeline.copies().stream()
+        .map(
+            copy ->
+                new FlushedFile(
+                    reads.key(copy.uri()).orElseThrow(),
+                    copy.bytes(),
+                    copy.sequence(),
+                    0,
+                    new FlushedFile.Bounds(copy.lowestBucket(), copy.highestBucket()),
+                    new FlushedFile.Bounds(copy.lowestOffset(), copy.highestOffset())))
+        .toList();
   }
 
   List<Cache<?, ?>> caches() {

@@ -90,6 +90,10 @@ final class SurvivorSearch {
         .listings()
         .manifests(timeline.erasureRoot())
         .thenCompose(manifests -> Waves.each(manifests, 1, this::search))
+        .thenCompose(
+            _ ->
+                Waves.each(
+                    candidates(sources.listings().copies(timeline), to), Waves.RECORDS, this::look))
         .thenApply(
             _ ->
                 new Plan(

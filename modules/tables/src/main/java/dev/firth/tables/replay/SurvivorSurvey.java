@@ -3,41 +3,64 @@ package dev.firth.tables.replay;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.firth.rows.parquet.BucketIndex;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Storage;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.head.Ancestry;
+import dev.firth.tables.head.FollowedCopy;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Snap;
 import dev.firth.tables.head.Waves;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.replay.Survivors.Mark;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Works out the {@link Survivors} of one expiry by an erasure. A follower may skip only erased
- * rows, so each bucket's floor is raised past every row that has left the nodes' files in another
- * way. Used on the loop.
+ * rows, so each file that has left in another way is copied, or else the floors are raised past it.
+ * Used on the loop.
  */
 public final class SurvivorSurvey {
   private static final Logger LOG = LoggerFactory.getLogger(SurvivorSurvey.class);
   private static final long MEMORY_BYTES = 16 << 20;
 
+  /** The root names each copy, in every metadata file. */
+  private static final int MAX_COPIES = 256;
+
   private final Loop loop;
+  private final Storage storage;
   private final Listings listings;
   private final Footers footers;
   private final Map<Integer, Long> floors = new HashMap<>();
+
+  /** The latest of the files that followers still need. */
+  private final NavigableSet<FlushedFile> removed =
+      new TreeSet<>(
+          Comparator.<FlushedFile>comparingLong(file -> file.offsets().highest())
+              .thenComparing(FlushedFile::key));
+
+  private final List<FollowedCopy> copies = new ArrayList<>();
+
+  /** What the last erasure had left when the copies were made. */
+  private @Nullable Survivors copiedAfter;
 
   /** The last version whose removals have been looked at. */
   private long surveyed = -1;
@@ -45,6 +68,7 @@ public final class SurvivorSurvey {
   public SurvivorSurvey(Loop loop, Storage storage) {
     FileReads reads = new FileReads(loop, storage);
     this.loop = loop;
+    this.storage = storage;
     this.listings = new Listings(loop, reads, MEMORY_BYTES);
     this.footers = new Footers(loop, reads, MEMORY_BYTES);
   }
@@ -55,7 +79,7 @@ public final class SurvivorSurvey {
    * @param horizonMs what earlier erasures have left from before this time is given up
    */
   public CompletableFuture<Survivors> upTo(
-      StreamTable table, Metadata history, Snap first, long horizonMs) {
+      StreamTable table, Metadata history, Snap first, long horizonMs, RemovedFiles.Copier copier) {
     return loop.background(() -> Expiring.of(table, history, first))
         .thenCompose(
             expiring -> {
@@ -65,7 +89,18 @@ public final class SurvivorSurvey {
                   raise(bucket, earlier.offsetAt(bucket, horizonMs));
                 }
               }
+              Survivors last = expiring.timeline.survivors(0);
+              if (surveyed < 0) {
+                copiedAfter = last;
+                removed.addAll(listings.copies(expiring.timeline));
+              } else if (last != null && !last.equals(copiedAfter)) {
+                throw new FirthException(
+                    ErrorCode.CONFLICT, "Another erasure has expired the history meanwhile");
+              }
               return Waves.each(expiring.changes, Waves.FILES, change -> survey(table, change))
+                  .thenCompose(_ -> surveyed < 0 ? copy(table, expiring, copier) : Futures.done())
+                  .thenCompose(_ -> giveUpAllBut(table, 0))
+                  .exceptionallyCompose(error -> giveUpBelow(table, table.committed(), error))
                   .thenCompose(_ -> starts(expiring.timeline))
                   .thenApply(
                       starts -> {
@@ -77,6 +112,73 @@ public final class SurvivorSurvey {
                             thinned(table, expiring.marks, first.timestampMs()));
                       });
             });
+  }
+
+  /** The files that the root must keep beside its own. */
+  public List<FollowedCopy> copies() {
+    return List.copyOf(copies);
+  }
+
+  private CompletableFuture<Void> copy(
+      StreamTable table, Expiring expiring, RemovedFiles.Copier copier) {
+    return Waves.flatMap(
+            removed,
+            Waves.RECORDS,
+            file ->
+                neededIn(table, file)
+                    .thenApply(rows -> rows.isEmpty() ? List.<FlushedFile>of() : List.of(file)))
+        .thenCompose(
+            needed ->
+                needed.isEmpty()
+                    ? Futures.done().thenRun(removed::clear)
+                    : Waves.flatMap(
+                            expiring.changes,
+                            Waves.FILES,
+                            change -> removedOfEngines(table, change.snap))
+                        .thenCompose(
+                            rewritten ->
+                                copier.copy(
+                                    new RemovedFiles(
+                                        needed.stream().map(this::named).toList(),
+                                        rewritten,
+                                        buckets(table).mapToObj(this::floor).toList())))
+                        .thenAccept(
+                            made -> made.ifPresent(byOriginal -> keep(needed, byOriginal))));
+  }
+
+  private CompletableFuture<List<RemovedFiles.File>> removedOfEngines(
+      StreamTable table, Snap snap) {
+    return listings
+        .all(snap)
+        .thenCompose(
+            all ->
+                Waves.flatMap(
+                    data(all)
+                        .filter(m -> m.snapshotId() == snap.id() && m.deleted().files() > 0)
+                        .toList(),
+                    1,
+                    manifest -> listings.removedOfEngines(table, manifest)));
+  }
+
+  private void keep(List<FlushedFile> originals, Map<RemovedFiles.File, RemovedFiles.File> made) {
+    for (FlushedFile file : originals) {
+      if (made.get(named(file)) instanceof RemovedFiles.File copy) {
+        copies.add(
+            new FollowedCopy(
+                copy.uri(),
+                copy.bytes(),
+                file.sequence(),
+                file.buckets().lowest(),
+                file.buckets().highest(),
+                file.offsets().lowest(),
+                file.offsets().highest()));
+      }
+    }
+    removed.clear();
+  }
+
+  private RemovedFiles.File named(FlushedFile file) {
+    return new RemovedFiles.File(storage.uri(file.key()), file.bytes());
   }
 
   /** A snapshot that may have removed files. */
@@ -166,7 +268,7 @@ public final class SurvivorSurvey {
                 Waves.each(
                     written.stream().filter(m -> sequence >= 0 && m.deleted().files() > 0).toList(),
                     1,
-                    manifest -> raisePastRemoved(table, manifest, sequence)));
+                    manifest -> noteRemoved(table, manifest, sequence)));
   }
 
   /** Of the files that a change removes, those up to this version may take unerased rows along. */
@@ -185,32 +287,41 @@ public final class SurvivorSurvey {
         .thenApply(foreign -> foreign.contains(true) ? Long.MAX_VALUE : Manifest.UNASSIGNED);
   }
 
-  private CompletableFuture<Void> raisePastRemoved(
+  private CompletableFuture<Void> noteRemoved(
       StreamTable table, Manifest manifest, long lastSequence) {
     return listings
         .removed(table, manifest)
         .thenCompose(
-            files ->
-                Waves.each(
-                    files.stream()
-                        .filter(file -> file.sequence() <= lastSequence)
-                        .toList()
-                        .reversed(),
-                    Waves.RECORDS,
-                    file -> raisePast(table, file)));
+            files -> {
+              files.stream().filter(file -> file.sequence() <= lastSequence).forEach(removed::add);
+              return giveUpAllBut(table, MAX_COPIES);
+            });
   }
 
-  private CompletableFuture<Void> raisePast(StreamTable table, FlushedFile file) {
+  private CompletableFuture<Void> giveUpAllBut(StreamTable table, int latest) {
+    List<FlushedFile> lost = removed.reversed().stream().skip(latest).toList();
+    lost.forEach(removed::remove);
+    return Waves.each(
+        lost,
+        Waves.RECORDS,
+        file ->
+            neededIn(table, file)
+                .thenAccept(all -> all.forEach(rows -> raise(rows.bucket(), rows.to()))));
+  }
+
+  /** A file's buckets that have logged rows above their floors. */
+  private CompletableFuture<List<BucketIndex.Entry>> neededIn(StreamTable table, FlushedFile file) {
     if (buckets(table).noneMatch(bucket -> file.mayHold(bucket, floor(bucket), Long.MAX_VALUE))) {
-      return Futures.done();
+      return completedFuture(List.of());
     }
     return footers
         .openIfOwn(table.layout(), file)
-        .thenAccept(
+        .thenApply(
             own ->
-                own.ifPresent(
-                    open ->
-                        open.index().entries().forEach(rows -> raise(rows.bucket(), rows.to()))));
+                own.stream()
+                    .flatMap(open -> open.index().entries().stream())
+                    .filter(rows -> rows.to() > floor(rows.bucket()))
+                    .toList());
   }
 
   /**

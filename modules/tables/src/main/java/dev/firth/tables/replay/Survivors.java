@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.runtime.Json;
+import dev.firth.tables.head.FollowedCopy;
 import dev.firth.tables.head.Snap;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What an erasure's root says of the logs whose flushed files have expired. From a bucket's floor
- * up to the root's own offset, each row either is in one of the root's files that a node wrote, as
- * it was logged, or has been erased.
+ * up to the root's own offset, each row either is in one of the root's files that a node wrote, or
+ * its {@link FollowedCopy copies}, as it was logged, or has been erased.
  *
  * @param floors by bucket
  * @param starts by bucket. After a doubling by an earlier release, only the flushed files showed

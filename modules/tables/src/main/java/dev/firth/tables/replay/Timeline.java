@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.rows.StreamLayout;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.head.Ancestry;
+import dev.firth.tables.head.FollowedCopy;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Progress;
 import dev.firth.tables.head.Snap;
@@ -41,6 +42,7 @@ final class Timeline {
   private @Nullable Survivors survivors;
 
   private @Nullable Append erasureRoot;
+  private List<FollowedCopy> copies = List.of();
 
   /** So that the next timeline parses only the snapshots that are new, or have a new list. */
   private final Map<SnapKey, Parsed> parsed = new HashMap<>();
@@ -55,6 +57,7 @@ final class Timeline {
     final long bytes;
     final boolean root;
     final @Nullable Survivors survivors;
+    final List<FollowedCopy> copies;
 
     Parsed(Snap snap) {
       JsonNode summary = snap.summary();
@@ -65,6 +68,7 @@ final class Timeline {
       bytes = summary.path(SnapshotSummary.ADDED_FILE_SIZE_PROP).asLong(Long.MAX_VALUE);
       root = snap.isRoot();
       survivors = root ? Survivors.in(summary) : null;
+      copies = root ? FollowedCopy.in(summary) : List.of();
     }
   }
 
@@ -130,6 +134,7 @@ final class Timeline {
         reached = base;
         baseMs = snap.timestampMs();
         survivors = summary.survivors;
+        copies = summary.copies;
         erasureRoot = survivors == null ? null : new Append(snap, summary, base);
       }
       if (flushes && !Arrays.equals(reached, summary.offsets)) {
@@ -148,6 +153,7 @@ final class Timeline {
 
   long memoryBytes() {
     return StreamLayout.memoryBytes(table.layout().schemas().values())
+        + copies.size() * FlushedFile.MEMORY_BYTES
         + parsed.size() * (SNAPSHOT_BYTES + (long) Long.BYTES * table.layout().buckets());
   }
 
@@ -185,6 +191,11 @@ final class Timeline {
   /** The root that has the {@link #survivors}. */
   Append erasureRoot() {
     return requireNonNull(erasureRoot);
+  }
+
+  /** The files that have the rest of them. */
+  List<FollowedCopy> copies() {
+    return copies;
   }
 
   /** From this offset on, the rows are in the appends. */

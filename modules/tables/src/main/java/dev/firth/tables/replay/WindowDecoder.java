@@ -110,7 +110,8 @@ final class WindowDecoder {
     List<LoggedRows> runs = new ArrayList<>();
     bySchema.forEach(
         (schemaId, parts) -> {
-          OffsetRows sorted = OffsetRows.sorted(parts);
+          // A copy for followers may repeat rows that the root's own files have.
+          OffsetRows sorted = OffsetRows.union(parts);
           for (int row = 0; row < sorted.count(); row += runs.getLast().rowCount()) {
             long offset = sorted.offset(row);
             int count = sorted.consecutive(row);

@@ -1,6 +1,7 @@
 package dev.firth.tables.rules;
 
 import dev.firth.tables.head.Ancestry;
+import dev.firth.tables.head.FollowedCopy;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Snap;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ public record Gap(@Nullable Snap before, List<Snap> snapshots, Snap after) {
       Snap first = run.isEmpty() ? snap : run.getFirst();
       if (ancestry.get(first.parent()) == null
           || run.stream().anyMatch(s -> surplus.contains(s.id()) || s.expiredMs().isPresent())) {
-        if (!isRooted(run)) {
+        if (!isRooted(run) || keepsAgedCopies(run.getFirst(), kept)) {
           gaps.add(new Gap(null, run, snap));
         }
         continue;
@@ -119,6 +120,11 @@ public record Gap(@Nullable Snap before, List<Snap> snapshots, Snap after) {
         && run.getFirst().parent() == null
         && run.getFirst().summary().has(SnapshotSummary.TOTAL_DELETE_FILES_PROP)
         && run.stream().allMatch(Snap::isRoot);
+  }
+
+  /** They hold rows that the table has let go of, so they must expire even if it is idle. */
+  private static boolean keepsAgedCopies(Snap root, Expiry.Kept kept) {
+    return root.timestampMs() < kept.horizonMs() && !FollowedCopy.in(root.summary()).isEmpty();
   }
 
   /** Joins what lies before each snapshot that takes rows away, and returns what follows them. */
