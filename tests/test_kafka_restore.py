@@ -56,3 +56,36 @@ def test_no_client_goes_on_from_an_undone_past(tmp_path: Path) -> None:
             poll_until(lambda: all(19 in x.numbers for x in members), "the new rows", *members)
             for each in members:
                 assert set(range(10, 20)) <= set(each.numbers)
+
+
+def test_a_producer_leaves_the_partitions_of_an_undone_doubling(tmp_path: Path) -> None:
+    with dev_cluster(tmp_path, nodes=1) as cluster:
+        cluster.firth("table", "create", TABLE, "n long", "--kafka", "json", "--buckets", "1")
+        node = cluster.nodes[0]
+        port = int(node.http.rpartition(":")[2])
+        node.stop()
+        backup = {key: get(cluster, key) for key in keys(cluster)}
+
+        def partitions_of_some_keys() -> set[int | None]:
+            found: set[int | None] = set()
+            for key in "abcdefgh":
+                producer.produce(
+                    TABLE,
+                    "{}",
+                    key,
+                    on_delivery=lambda e, m: found.add(None if e else m.partition()),
+                )
+            assert producer.flush(120) == 0
+            return found
+
+        with cluster.serving(node.name, port, node.kafka):
+            with cluster.catalog().load_table(TABLE).transaction() as change:
+                change.set_properties({"firth.buckets": "2"})
+            producer = kafka.Producer(connection(cluster) | {"enable.idempotence": True})
+            assert partitions_of_some_keys() == {0, 1}
+
+        put_back(cluster, backup)
+        cluster.firth("mark-restored", "--store", f"s3://{cluster.store['bucket']}")
+
+        with cluster.serving(node.name, port, node.kafka):
+            eventually(lambda: partitions_of_some_keys() == {0} or None, "one partition", 120)

@@ -42,6 +42,7 @@ public final class GroupApis {
   private final GroupList list;
   private final Forwarding forwarding;
   private final String process;
+  private final int epoch;
   private long requests;
 
   public GroupApis(
@@ -55,6 +56,7 @@ public final class GroupApis {
     list = new GroupList(loop, storage, brokers);
     forwarding = new Forwarding(loop, services.peers(), cluster, groups);
     process = loop.nonce();
+    epoch = restores.epoch();
   }
 
   /** The members that may be this reader, in the groups that this node coordinates. */
@@ -112,10 +114,15 @@ public final class GroupApis {
   }
 
   private CompletableFuture<ApiMessage> answer(ApiMessage request, Call call) {
+    RestoredIds.swap(request, epoch);
     List<Messages.Part> parts = Messages.split(request, call.version());
     GroupLimits.requireFewGroups(parts.size());
     return Futures.map(parts, part -> answerPart(part, call))
-        .thenApply(answers -> Messages.merge(request, answers));
+        .thenApply(
+            answers -> {
+              answers.forEach(answer -> RestoredIds.swap(answer, epoch));
+              return Messages.merge(request, answers);
+            });
   }
 
   private CompletableFuture<ApiMessage> answerPart(Messages.Part part, Call call) {

@@ -62,7 +62,7 @@ public final class MetadataApi {
     UUID ofStore = UUID.nameUUIDFromBytes(services.node().storage().uri("").getBytes(UTF_8));
     clusterId = TopicIds.of(ofStore).toString();
     lookups = new OwnerLookups(services.loop(), turns, services.node()::owners);
-    ids = new TopicIds(services.loop(), services.node());
+    ids = new TopicIds(services.loop(), services.node(), leaderEpoch);
   }
 
   public List<Api<?>> apis() {

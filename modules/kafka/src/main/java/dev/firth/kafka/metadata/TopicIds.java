@@ -15,7 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
 
-/** Finds tables by their topic IDs, which are their UUIDs. Used on the loop. */
+/** Finds tables by their topic IDs, which come from their UUIDs. Used on the loop. */
 public final class TopicIds {
   /** The store has no index by UUID. A search reads every table's head, so it is made seldom. */
   private static final long SEARCH_SPACING_MS = 5_000;
@@ -24,13 +24,15 @@ public final class TopicIds {
 
   private final Loop loop;
   private final Node node;
+  private final int epoch;
   private final Map<Uuid, TableName> names = new HashMap<>();
   private final Map<TableName, Uuid> ids = new HashMap<>();
   private final Gate reads = new Gate(READS_AT_ONCE);
   private CompletableFuture<Void> search = Futures.done();
   private long fullSearchAtMs = Long.MIN_VALUE;
 
-  TopicIds(Loop loop, Node node) {
+  TopicIds(Loop loop, Node node, int epoch) {
+    this.epoch = epoch;
     this.loop = loop;
     this.node = node;
   }
@@ -43,9 +45,17 @@ public final class TopicIds {
     return new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits());
   }
 
+  /**
+   * A topic's ID in a restore's epoch. Doing this twice undoes it. librdkafka believes that a topic
+   * has fewer partitions only if its ID has changed.
+   */
+  public static Uuid inEpoch(Uuid id, int epoch) {
+    return new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits() ^ epoch);
+  }
+
   /** Notes which table has a name now, and returns its ID. */
   Uuid learn(TableRef table) {
-    Uuid id = of(table.uuid());
+    Uuid id = inEpoch(of(table.uuid()), epoch);
     names.remove(ids.put(table.name(), id));
     names.put(id, table.name());
     return id;
