@@ -18,6 +18,7 @@ The check covered a producer's last five batches. But five is the limit of one c
 
 **Fix:** a batch that does not follow the last one on its connection is logged with a second claim. A new epoch is also compared with the five batches before each of the last 16 such claims of its epoch.
 Any error makes a producer go back to its oldest unanswered batch. So to pass that bound, its partition would have to change connections 17 times, without one error, while a request stays unanswered.
+With Java's own producer, a killed leader and six later batches, the table had each record once, and the renumbered one got "may be stored".
 
 | Option, not built | Why not |
 |---|---|

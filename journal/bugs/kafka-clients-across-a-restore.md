@@ -22,11 +22,18 @@ The epoch counts seconds. A plain count would repeat if one backup were restored
 | Let a producer go on across the gap | It would never learn that acknowledged records are gone. |
 
 The third test of the clients restored Monday's backup and then Tuesday's, and consumers skipped 10 of 20 rows. I had taken every earlier epoch for one of the backup's own past. A position from an epoch that the backup never had now goes back to the earliest row.
-It also showed librdkafka's producer sending to partitions that a restore had removed, still after 400 s. Those records fail with a timeout. That is open, with no fix tried and no test.
+It also showed librdkafka's producer sending to partitions that a restore had removed, still after 400 s. That has [its own fix](librdkafka-kept-removed-partitions.md).
 
 **Cost:** the step can be forgotten, and then only followers' stamps are checked. It waits 5.5 s if the backup is of a running cluster, to see that no node runs now. Consumers make one more request when they start and when a leader changes, which is answered from memory.
 The ends are those of the heads, so after a snapshot of a running cluster a consumer gets its last two seconds of rows again.
 
 **Still open:** a Fetch of a bare offset is the same bytes whichever past the offset is from, so only the jump could help it. `RestoreTest.aBareOffsetFromAnUndonePastSkipsNoRow` is expected to fail.
+
+The jump was then tried by hand, on a stopped backup of two rows. The head's offset and the bucket's record were raised to 10^12. Writes and queries worked, and a consumer at the stale offset 5 skipped nothing. But it got no row either, and one from 0 stopped after the two old rows, since readers take a gap for damage.
+That could be mended, and was not, because three faults would remain. These are from reading:
+
+- A stored digest matches any record with a chance of the bucket's offset in 2^56. A week at ten million rows a second is a jump of 6 × 10^12. A new epoch's first batch of 1,000 records would then get "may be stored" one time in three, for good.
+- A snapshot of a running cluster has rows in its logs under the old offsets, so `mark-restored` cannot make the jump.
+- The manual promises offsets without gaps, and a job that takes a million offsets in each step would need six million steps. Spark itself was not run.
 
 **Tests:** `RestoreTest` with Java's clients and `test_kafka_restore.py` with librdkafka's, both under both group protocols. `CommittedOffsetsTest.aRestoreEndsEveryMembershipAndKeepsTheOffsets`, and `StampsTest`.

@@ -17,6 +17,9 @@
 
 No node can put those records in order for readers. When a record reaches the child, an earlier one of its key may still lie in the producer's queue for the parent, and nothing in the request says so.
 
+A relay captured the first request of two librdkafka producers after a doubling. One chose partitions by key, and the other named partition 0. Their 116 bytes differed only in the random producer ID and the checksum.
+The first producer's next record went to the child, and got the same offset, 2, so its order needed the captured one refused or moved. The second stayed in the parent, and needed it stored there.
+
 ## Consumers
 
 **Known from** the manual, and shown by the test of Kafka and followers: 7,500 of 20,080 rows came after a later row of their key.
@@ -43,6 +46,6 @@ The third test of the clients found two more:
 
 **Cost:** at a child's first offset, every consumer waits 1 s, and up to 13 s if the parent's leader has just changed. A member waits for the next commit, or 30 s if none comes. Each waiting connection makes one call a second to each node.
 
-**Still open:** the two limits. A consumer that has paused the parent sends the same requests as one that will never read it.
+**Still open:** the two limits. A consumer that has paused the parent sends the same requests as one that will never read it. A capture with librdkafka showed the same Fetch of 86 bytes from both, apart from its correlation ID.
 
 **Tests:** `DoublingTest.aGroupGetsAKeysRecordsInOrder` with Java's client and `test_members_get_a_keys_rows_in_order_across_a_doubling` with librdkafka, both under both protocols. `ParentsTest` has the rules. Two tests of `DoublingTest` are expected to fail.
