@@ -503,6 +503,24 @@ class ReplayTest {
   }
 
   @Test
+  void removedFilesOfOtherPartitionsAndColumnsAreKept() {
+    Engine engine = new Engine(node, "firth.buckets", "2", "firth.compaction.files", "4");
+    engine.table().updateSpec().addField(Expressions.bucket("n", 3)).addField("robot").commit();
+    for (int i = 0; i < 10; i++) {
+      write(30, () -> 1 + next % 5, 10);
+      node.loop.advance(60_000);
+    }
+    engine.table().updateSchema().deleteColumn("ts").commit();
+    doubleBuckets(engine);
+    write(30, () -> 1 + next % 5, 10);
+    engine.table().newDelete().deleteFromRowFilter(Expressions.lessThan("robot", 4)).commit();
+
+    erase(1);
+
+    assertGivesAllButTheErased(follower(16 << 20));
+  }
+
+  @Test
   void aCopyThatNoRootNamesGoesWithTheNextErasure() {
     new Engine(node, "firth.buckets", "1");
     write(2, () -> 1 + next % 2, 0);
