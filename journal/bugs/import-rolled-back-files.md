@@ -18,6 +18,8 @@
 
 **Another,** found by reading and then reproduced: a root takes over the rows of a `--replace` that follows it, but keeps an earlier sequence number. A rollback to that root counted the import as undone, though its rows stayed, so `--new-files` would have doubled them. The range now starts where the root's child says. `aRollbackToARootUndoesNoVersionWhoseRowsItHas` fails without this.
 
+**A third,** suspected by the fourth test of the operator's tools: a cherry-pick brought an import back only while its source snapshot was retained. Once that had expired, a move forward to the cherry-pick left the import undone, so its files would have been loaded twice. The head now keeps each such pick's source. `soDoesOneWhoseSourceHasExpiredSince` shows it. A cherry-pick onto another branch, made while its source was still on the main one, is not kept.
+
 **Limits:** 0.4.0 noted no ranges, so what it rolled back stays remembered. A move forward into thinned history brings back all the versions that were thinned there, even one that an earlier rollback had undone.
 
 **Test:** `RollbacksTest` compares the record with a model, through seeded loads, replacements and moves in both directions. `UndoneVersionsTest` covers cherry-picks and branches. No test covers thinned history.

@@ -137,16 +137,19 @@ public interface ImportTables {
    * @param loadedFiles the key of the record of their files; null until one has named any
    * @param rolledBack whether the table has been rolled back or forward since that record was made
    * @param undone the versions whose imports no longer count; releases up to 0.4.0 noted none
+   * @param picks for each cherry-pick of an undone version, that version
    */
   record Imported(
       long count,
       @Nullable String loadedFiles,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean rolledBack,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Undone> undone) {
-    public static final Imported NONE = new Imported(0, null, false, List.of());
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Undone> undone,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Long, Long> picks) {
+    public static final Imported NONE = new Imported(0, null, false, List.of(), Map.of());
 
     public Imported {
       undone = Objects.requireNonNullElse(undone, List.of());
+      picks = Objects.requireNonNullElse(picks, Map.of());
     }
 
     /** Whether a check of files against the other would have had the same result. */
@@ -159,14 +162,16 @@ public interface ImportTables {
     /** After one more import, which may have stored a record. */
     public Imported next(@Nullable RecordSwap swap) {
       return swap == null
-          ? new Imported(count + 1, loadedFiles, rolledBack, undone)
-          : new Imported(count + 1, swap.to(), false, undone);
+          ? new Imported(count + 1, loadedFiles, rolledBack, undone, picks)
+          : new Imported(count + 1, swap.to(), false, undone, picks);
     }
 
     /** After an engine's commit. */
     public Imported after(Metadata before, Metadata after) {
-      List<Undone> now = Undone.after(undone, before, after);
-      return now.equals(undone) ? this : new Imported(count, loadedFiles, loadedFiles != null, now);
+      Map<Long, Long> picked = Undone.picks(picks, undone, before, after);
+      List<Undone> now = Undone.after(undone, picked, before, after);
+      return new Imported(
+          count, loadedFiles, now.equals(undone) ? rolledBack : loadedFiles != null, now, picked);
     }
   }
 

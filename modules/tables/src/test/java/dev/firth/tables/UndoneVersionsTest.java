@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,24 @@ final class UndoneVersionsTest extends HistoryFixture {
 
     engine().manageSnapshots().rollbackTo(ids.getFirst()).commit();
     assertThat(undone()).containsExactly(new Undone(2, 4));
+  }
+
+  @Test
+  void soDoesOneWhoseSourceHasExpiredSince() {
+    List<Long> ids = threeVersions();
+    engine().manageSnapshots().rollbackTo(ids.getFirst()).commit();
+    engine().newAppend().appendFile(newFile()).commit();
+    engine().manageSnapshots().cherrypick(ids.getLast()).commit();
+    Snapshot pick = engine().currentSnapshot();
+    engine().expireSnapshots().expireOlderThan(0).expireSnapshotId(ids.getLast()).commit();
+    collect();
+    assertThat(engine().snapshot(ids.getLast())).isNull();
+
+    engine().manageSnapshots().rollbackTo(pick.parentId()).commit();
+    assertThat(undone()).containsExactly(new Undone(2, 3), new Undone(5, 5));
+
+    engine().manageSnapshots().setCurrentSnapshot(pick.snapshotId()).commit();
+    assertThat(undone()).containsExactly(new Undone(2, 2));
   }
 
   @Test

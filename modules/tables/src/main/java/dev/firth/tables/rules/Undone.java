@@ -8,9 +8,11 @@ import dev.firth.tables.head.Snap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -26,7 +28,8 @@ public record Undone(long first, long last) {
    * move forward or a cherry-pick. A snapshot without a parent undoes nothing, since it may well
    * have been made from the table's own rows.
    */
-  public static List<Undone> after(List<Undone> earlier, Metadata before, Metadata after) {
+  public static List<Undone> after(
+      List<Undone> earlier, Map<Long, Long> picks, Metadata before, Metadata after) {
     if (before.current().isEmpty() || after.current().isEmpty()) {
       return earlier;
     }
@@ -53,13 +56,14 @@ public record Undone(long first, long last) {
     List<Snap> leaving = only(wasOnMain, isOnMain, old);
     List<Undone> ranges = plus(earlier, firstVersionAfter(fork, leaving), from.sequence());
     for (Snap left : leaving) {
-      if (left.sequence() > fork.sequence() && picked(left, old).orElse(null) instanceof Long one) {
+      if (left.sequence() > fork.sequence()
+          && picked(left, old, picks).orElse(null) instanceof Long one) {
         ranges = plus(ranges, one, one);
       }
     }
     for (Snap snap : arrived) {
       ranges = minus(ranges, firstVersionIn(snap, now, ranges), snap.sequence());
-      if (picked(snap, old).orElse(null) instanceof Long one) {
+      if (picked(snap, old, picks).orElse(null) instanceof Long one) {
         ranges = minus(ranges, one, one);
       }
     }
@@ -88,8 +92,34 @@ public record Undone(long first, long last) {
         .orElse(snap.sequence());
   }
 
-  private static Optional<Long> picked(Snap snap, Ancestry ancestry) {
-    return Writers.source(snap).map(ancestry::get).map(Snap::sequence);
+  /**
+   * Adds a commit's cherry-picks of undone versions to the known ones, since their sources expire.
+   */
+  public static Map<Long, Long> picks(
+      Map<Long, Long> known, List<Undone> ranges, Metadata before, Metadata after) {
+    if (ranges.isEmpty()) {
+      return known;
+    }
+    Map<Long, Long> picks = new TreeMap<>(known);
+    Ancestry old = new Ancestry(before);
+    for (Snap snap : after.snapshots()) {
+      if (old.get(snap.id()) == null) {
+        picked(snap, old, known)
+            .filter(source -> ranges.stream().anyMatch(range -> range.contains(source)))
+            .ifPresent(source -> picks.put(snap.sequence(), source));
+      }
+    }
+    return picks;
+  }
+
+  private static Optional<Long> picked(Snap snap, Ancestry ancestry, Map<Long, Long> picks) {
+    return Optional.ofNullable(picks.get(snap.sequence()))
+        .or(
+            () ->
+                Writers.source(snap)
+                    .map(ancestry::get)
+                    .map(Snap::sequence)
+                    .map(source -> picks.getOrDefault(source, source)));
   }
 
   /** Oldest first. */
