@@ -14,3 +14,21 @@ Noting the table in the import's pending marker would save the search, but not f
 **Cost:** one more read for each attempt, beside the others, and one more put for an amendment. An import that is aborted without its plan leaves its files, and one of its table's 256 marks.
 
 **Tests:** the last three in `LostRecordsTest`. Five of their six cases failed without the fixes.
+
+## Records that were cut short
+
+**Found by** the fourth test of the operator's tools. A record that had lost its end had lost its checksum too, so only the parser failed, and named no object. The list of all imports then got 503.
+
+**Fix.** Every record of an import, and that of loaded files, is parsed with its key, and a failure is damage. The list leaves out only that import. It costs nothing.
+
+**Test:** `DamagedPlansTest.aRecordThatIsCutShortIsNamedAndStopsNoList`, whose five cases fail without the fix.
+
+## A run that no head knows
+
+The same test gave up a table's head while a nightly import was open. The job made the table again, and failed for good once its count of imports reached that run's ID, which had parts but no outcome.
+
+**Fix.** A job that recurs passes over such an ID, as it does over a closed one. Its table's record decides which files are new, so no row is doubled.
+
+That run first waits two minutes, since the client retries any damage. We learned so when a test on a real node ran out of time, and replaced it with one that has a shorter patience.
+
+**Test:** `LostRunTest`.

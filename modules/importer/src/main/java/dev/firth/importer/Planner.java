@@ -167,7 +167,16 @@ public final class Planner {
     }
     for (int number = 1; ; number++) {
       String id = firstId + (number == 1 ? "" : "-" + number);
-      Optional<ImportStatus> earlier = status(id);
+      Optional<ImportStatus> earlier;
+      try {
+        earlier = status(id);
+      } catch (FirthException e) {
+        // It is not open, and such a job goes by its table's state and not by a closed import's.
+        if (job.load().recurs() && Imports.saysOutcomeIsLost(e, id)) {
+          continue;
+        }
+        throw e;
+      }
       if (earlier.isEmpty()) {
         try {
           return new Planned(open(id, job, files), false);

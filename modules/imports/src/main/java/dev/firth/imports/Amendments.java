@@ -39,7 +39,9 @@ final class Amendments {
   Amendments(Storage storage, InputPages pages) {
     this.storage = storage;
     this.pages = pages;
-    this.reads = new SharedReads<>(nonce -> find(nonce).thenApply(Amendments::orNone));
+    this.reads =
+        new SharedReads<>(
+            nonce -> find(nonce).thenApply(stored -> orNone(AMENDMENTS + nonce, stored)));
   }
 
   static Change parse(Plan plan, byte[] bytes) {
@@ -76,7 +78,7 @@ final class Amendments {
     return find(nonce)
         .thenCompose(
             stored -> {
-              Amendment before = orNone(stored);
+              Amendment before = orNone(key, stored);
               Amendment after =
                   new Amendment(
                       Versioned.FORMAT,
@@ -96,7 +98,7 @@ final class Amendments {
                   .thenCompose(
                       _ ->
                           storage.swap(key, stored.map(Blob::etag).orElse(null), Json.write(after)))
-                  .thenAccept(swap -> requireStored(after, swap.current()))
+                  .thenAccept(swap -> requireStored(key, after, swap.current()))
                   .thenCompose(_ -> noteAmended(nonce));
             });
   }
@@ -123,14 +125,14 @@ final class Amendments {
         .whenComplete((_, error) -> storage.damage().report(null, error));
   }
 
-  private static void requireStored(Amendment wanted, Optional<Blob> stored) {
-    if (!orNone(stored).equals(wanted)) {
+  private static void requireStored(String key, Amendment wanted, Optional<Blob> stored) {
+    if (!orNone(key, stored).equals(wanted)) {
       throw new FirthException(
           ErrorCode.UNAVAILABLE, "Another call has amended the import meanwhile. Ask again");
     }
   }
 
-  private static Amendment orNone(Optional<Blob> stored) {
-    return stored.map(blob -> Versioned.parse(blob, Amendment.class)).orElse(Amendment.NONE);
+  private static Amendment orNone(String key, Optional<Blob> stored) {
+    return stored.map(blob -> Versioned.parse(key, blob, Amendment.class)).orElse(Amendment.NONE);
   }
 }

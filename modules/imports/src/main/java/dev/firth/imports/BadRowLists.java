@@ -120,6 +120,6 @@ final class BadRowLists {
     return storage
         .find(key)
         .thenApply(found -> found.orElseThrow(() -> DamagedException.missing(key)))
-        .thenCompose(blob -> loop.compute(() -> Versioned.parse(blob, Stored.class).rows()));
+        .thenCompose(blob -> loop.compute(() -> Versioned.parse(key, blob, Stored.class).rows()));
   }
 }

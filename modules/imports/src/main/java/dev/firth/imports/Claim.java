@@ -130,9 +130,9 @@ final class Claim {
             });
   }
 
-  private static Body parse(Optional<Blob> found) {
+  private Body parse(Optional<Blob> found) {
     try {
-      return found.map(blob -> Versioned.parse(blob, Body.class)).orElse(FREE);
+      return found.map(blob -> Versioned.parse(key, blob, Body.class)).orElse(FREE);
     } catch (FirthException e) {
       return FREE;
     }

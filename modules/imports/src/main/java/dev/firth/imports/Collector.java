@@ -200,11 +200,12 @@ final class Collector {
     String nonce = renewedNonce == null ? winner.nonce() : renewedNonce;
     String won = folder + PartRecord.copyPrefix(winner.attempt());
     String manifest = PartRecord.manifestKey(folder, nonce);
+    String listKey = PartRecord.fileListKey(folder, nonce);
     return storage
-        .get(PartRecord.fileListKey(folder, nonce))
+        .get(listKey)
         .thenApply(
             blob ->
-                blob.map(found -> Versioned.parse(found, PartRecord.FileList.class))
+                blob.map(found -> Versioned.parse(listKey, found, PartRecord.FileList.class))
                     .map(list -> Set.copyOf(list.keys(folder, winner.attempt())))
                     .<Predicate<String>>map(keys -> keys::contains)
                     .orElse(key -> key.startsWith(won))

@@ -48,6 +48,11 @@ public final class Imports {
         && String.valueOf(refusal.getMessage()).contains(NEVER_OPENED);
   }
 
+  /** Whether it says that an import was begun, but that neither a head nor an outcome has it. */
+  public static boolean saysOutcomeIsLost(FirthException refusal, String id) {
+    return String.valueOf(refusal.getMessage()).contains(Records.OUTCOMES + id + " ");
+  }
+
   /** The handler of {@code /api/imports}. */
   public ApiHandler api() {
     return api;

@@ -115,7 +115,8 @@ final class InputPages {
                         .get(key)
                         .thenApply(found -> found.orElseThrow(() -> DamagedException.missing(key)))
                         .thenCompose(
-                            blob -> loop.serve(() -> Versioned.parse(blob, Erased.class).files()))
+                            blob ->
+                                loop.serve(() -> Versioned.parse(key, blob, Erased.class).files()))
                     : failedFuture(error));
   }
 

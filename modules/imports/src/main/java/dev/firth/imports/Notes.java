@@ -155,13 +155,13 @@ final class Notes {
 
   private <T extends Versioned> CompletableFuture<List<T>> get(
       Stream<Listed> notes, Class<T> type) {
-    return Futures.map(notes.toList(), note -> storage.get(note.key()))
-        .thenApply(
-            found ->
-                found.stream()
-                    .flatMap(Optional::stream)
-                    .map(b -> Versioned.parse(b, type))
-                    .toList());
+    return Futures.map(
+            notes.map(Listed::key).toList(),
+            key ->
+                storage
+                    .get(key)
+                    .thenApply(found -> found.map(blob -> Versioned.parse(key, blob, type))))
+        .thenApply(found -> found.stream().flatMap(Optional::stream).toList());
   }
 
   private CompletableFuture<Void> put(String key, Versioned note) {

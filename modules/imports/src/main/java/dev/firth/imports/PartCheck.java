@@ -125,7 +125,7 @@ final class PartCheck {
     return storage
         .get(listKey)
         .thenApply(blob -> blob.orElseThrow(() -> refusal.gone(listKey)))
-        .thenApply(blob -> Versioned.parse(blob, PartRecord.FileList.class))
+        .thenApply(blob -> Versioned.parse(listKey, blob, PartRecord.FileList.class))
         .thenCompose(
             list -> {
               Map<String, String> copyOfChanged = new TreeMap<>();

@@ -186,7 +186,7 @@ final class Records {
         .thenApply(swap -> swap.current().orElseThrow(() -> DamagedException.missing(key)))
         .thenCompose(
             found ->
-                Versioned.parse(found, Outcome.class).mark().equals(outcome.mark())
+                Versioned.parse(key, found, Outcome.class).mark().equals(outcome.mark())
                     ? completedFuture(remember(key, found, Outcome.class))
                     : putOutcome(key, found.etag(), outcome));
   }
@@ -244,7 +244,7 @@ final class Records {
   }
 
   private <T extends Versioned> T remember(String key, Blob blob, Class<T> type) {
-    T record = Versioned.parse(blob, type);
+    T record = Versioned.parse(key, blob, type);
     if (remembered.putIfAbsent(key, new Remembered(record, blob.etag(), blob.objectSize()))
         == null) {
       rememberedBytes += blob.objectSize();

@@ -61,7 +61,9 @@ public final class Redaction {
         .thenCompose(
             found -> {
               Mark mark =
-                  found.map(blob -> Versioned.parse(blob, Outcome.class).mark()).orElse(null);
+                  found
+                      .map(blob -> Versioned.parse(outcomeKey, blob, Outcome.class).mark())
+                      .orElse(null);
               if (mark != null && mark.table().equals(table.uuid())) {
                 return ifInto(table.name(), id, mark);
               }
@@ -83,7 +85,8 @@ public final class Redaction {
         .get(key)
         .thenApply(
             found ->
-                Versioned.parse(found.orElseThrow(() -> DamagedException.missing(key)), Plan.class))
+                Versioned.parse(
+                    key, found.orElseThrow(() -> DamagedException.missing(key)), Plan.class))
         .thenApply(
             plan ->
                 plan.request().tableName().equals(name)
@@ -105,7 +108,7 @@ public final class Redaction {
             found ->
                 found.isEmpty()
                     ? Futures.done()
-                    : loop.background(() -> withoutText(found.get()))
+                    : loop.background(() -> withoutText(key, found.get()))
                         .thenCompose(
                             bytes ->
                                 Arrays.equals(bytes, found.get().bytes())
@@ -113,9 +116,9 @@ public final class Redaction {
                                     : storage.touch(key, bytes)));
   }
 
-  private static byte[] withoutText(Blob list) {
+  private static byte[] withoutText(String key, Blob list) {
     List<BadRow> rows =
-        Versioned.parse(list, BadRowLists.Stored.class).rows().stream()
+        Versioned.parse(key, list, BadRowLists.Stored.class).rows().stream()
             .map(row -> new BadRow(REMOVED, row.line(), REMOVED, ""))
             .toList();
     return Checksums.add(Json.write(new BadRowLists.Stored(Versioned.FORMAT, rows)));

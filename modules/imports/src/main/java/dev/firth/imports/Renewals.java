@@ -82,12 +82,13 @@ final class Renewals {
     if (marked.equals(reported)) {
       return completedFuture(Optional.of(Map.of()));
     }
+    String key = key(committed.plan(), marked);
     return storage
-        .get(key(committed.plan(), marked))
+        .get(key)
         .thenApply(
             found ->
                 found
-                    .map(blob -> Versioned.parse(blob, Renewal.class))
+                    .map(blob -> Versioned.parse(key, blob, Renewal.class))
                     .filter(renewal -> renewal.of().equals(reported))
                     .map(Renewal::nonces));
   }
@@ -164,7 +165,7 @@ final class Renewals {
           storage.get(listKey).thenApply(blob -> blob.orElseThrow(() -> refusal.gone(listKey))),
           check.list(open, part, record),
           (blob, listed) -> {
-            PartRecord.FileList list = Versioned.parse(blob, PartRecord.FileList.class);
+            PartRecord.FileList list = Versioned.parse(listKey, blob, PartRecord.FileList.class);
             List<String> keys = list.keys(from, record.attempt());
             return copy(keys, listed).thenCompose(moved -> describe(list, keys, moved));
           });

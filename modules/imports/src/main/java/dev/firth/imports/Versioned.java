@@ -1,9 +1,10 @@
 package dev.firth.imports;
 
-import dev.firth.runtime.Json;
 import dev.firth.store.Blob;
+import dev.firth.store.Stored;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.Optional;
 
 /** A JSON record on the store. */
 interface Versioned {
@@ -11,8 +12,8 @@ interface Versioned {
 
   int format();
 
-  static <T extends Versioned> T parse(Blob blob, Class<T> type) {
-    T record = Json.read(blob.bytes(), type);
+  static <T extends Versioned> T parse(String key, Blob blob, Class<T> type) {
+    T record = Stored.require(key, Optional.of(blob), type).value();
     if (record.format() != FORMAT) {
       throw new FirthException(
           ErrorCode.INTERNAL,

@@ -12,6 +12,8 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node that has not seen a plan before gives no wrong answer if the store has damaged it. */
 class DamagedPlansTest {
@@ -45,6 +47,33 @@ class DamagedPlansTest {
     for (String call : List.of("POST night/parts/0/attempts", "GET night/inputs")) {
       assertThatThrownBy(() -> later.ask(call)).hasMessageContaining(key);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "imports/plans/night, GET night",
+    "imports/parts/.*, GET night",
+    "imports/amendments/.*, GET night/inputs",
+    "imports/outcomes/night, GET night",
+    ".*/_loaded/[0-9]+-[0-9a-f]+.json, POST fleet.history/loaded-files"
+  })
+  void aRecordThatIsCutShortIsNamedAndStopsNoList(String pattern, String call) {
+    Jobs jobs = new Jobs();
+    jobs.create("");
+    jobs.prepare("night", "'inputs': ['/a.csv']", "mon");
+    jobs.node.ask("POST night/amend", Map.of("max_bad_rows", 1));
+    jobs.node.ask("POST night/commit");
+    jobs.node.ask("PUT other", Map.of("table", "fleet.history", "parts", 1));
+    jobs.loop.advance(5_000);
+    String key = jobs.keys(pattern).getFirst();
+    byte[] whole = jobs.store.get(key).join().orElseThrow().bytes();
+    jobs.store.delete(List.of(key)).join();
+    jobs.store.put(key, Unpooled.wrappedBuffer(whole, 0, whole.length / 2)).join();
+    TestNode fresh = new TestNode(jobs.loop, jobs.store);
+
+    assertThatThrownBy(() -> fresh.ask(call, Map.of("files", List.of("/b.csv"))))
+        .hasMessageContaining(key + " is corrupt");
+    assertThat(fresh.ask("GET").findValuesAsText("id")).contains("other");
   }
 
   private static Map<String, Object> plan(String input) {

@@ -10,6 +10,7 @@ import dev.firth.store.Checksums;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
+import dev.firth.store.Stored;
 import dev.firth.tables.ImportTables.Imported;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Waves;
@@ -59,7 +60,7 @@ public final class FileRecords {
     return storage
         .get(key)
         .thenApply(blob -> blob.orElseThrow(() -> DamagedException.missing(key)))
-        .thenCompose(this::parse)
+        .thenCompose(blob -> parse(key, blob))
         .thenCompose(
             record ->
                 key.startsWith(oldFolder)
@@ -107,7 +108,7 @@ public final class FileRecords {
             blob ->
                 blob.isEmpty()
                     ? completedFuture(Optional.empty())
-                    : parse(blob.get()).thenApply(Optional::of));
+                    : parse(rebuiltKey(head), blob.get()).thenApply(Optional::of));
   }
 
   public CompletableFuture<Void> putRebuilt(Imported head, FileRecord record) {
@@ -208,7 +209,7 @@ public final class FileRecords {
             found ->
                 found.isEmpty()
                     ? Futures.done()
-                    : parse(found.get())
+                    : parse(key, found.get())
                         .thenApply(
                             record ->
                                 record.with(record.runs().stream().map(Run::withoutNames).toList()))
@@ -231,8 +232,8 @@ public final class FileRecords {
     return Long.parseLong(key, start, key.indexOf('-', start), 10);
   }
 
-  private CompletableFuture<FileRecord> parse(Blob blob) {
-    return loop.serve(() -> Json.read(blob.bytes(), FileRecord.class));
+  private CompletableFuture<FileRecord> parse(String key, Blob blob) {
+    return loop.serve(() -> Stored.require(key, Optional.of(blob), FileRecord.class).value());
   }
 
   private static List<Place> places(FileRecord record, HashedFiles files) {
