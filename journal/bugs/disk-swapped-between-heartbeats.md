@@ -12,3 +12,23 @@
 That is one more trip for a create and for a 404. `aNodeThatNeverSawATableDoesNotDenyItOnASwappedDisk` fails without it.
 
 **Left.** A disk that is swapped between the read and the put, or that lacks only what came after the last heartbeat. A read after the put would close the first, for one more trip on every write.
+
+## Why no check can prevent it
+
+A put and a read are two requests, and each gets the same answer from any disk that has the same object under its key. Let the put go to a copy of the disk, and every read before and after it to the original.
+The node then gets just the answers of a sound store, and must acknowledge. More reads only narrow the window.
+
+## The loss was also silent, which could be fixed
+
+**Found** while checking that argument. When the right disk came back, nothing named the missing segment, though its writer was still running.
+All incarnations had ended on the other disk. The writer could not freeze its record there, and its heirs forgot [where its log ended](last-segment-lost.md) as they rejoined. So the takeover took the gap for the log's end.
+
+**Fix.** A process whose heartbeats failed freezes its last record as it rejoins, with the log's true end. The segment is then named as missing, and its tables stop until it is copied over or they are given up.
+
+The first version changed nothing. The node rejoined up to a second before its register of damage had cleared, so the swap was refused, and so was the join. It now waits for that.
+
+**Test.** `UnnoticedDamageStoriesTest.aWriteThatWasAcknowledgedOnAnotherDiskIsMissedWhenTheRightOneReturns`.
+
+**Cost.** One read and one swap after failed heartbeats, for which nothing waits.
+
+**Left.** The loss is still silent if that process dies first, or comes back so late that an heir has frozen its record.

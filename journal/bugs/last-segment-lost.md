@@ -23,3 +23,5 @@ A node that freezes its own record now gives the exact position too, where it ga
 
 If the word did not reach the heir that freezes, or the heirs have died too, the store holds just what it would had the put never landed. Only a second write before the acknowledgement could differ, which is the attempt above.
 `theLossOfALogsLastSegmentIsNoticedThoughItsHeirsHaveDiedToo` is expected to fail.
+
+That attempt would not have ended the case either, as the store could lose the heartbeat too. Whatever a node writes before it acknowledges, a store that loses all of it holds just what it would had the node died a moment earlier. Once every process that knew has died, nothing can tell the two apart.

@@ -564,7 +564,8 @@ public final class Cluster implements Writes, Owners {
     counters.add(Counters.Name.INCARNATIONS, 1);
     // This comes before the endings that drop its writes.
     context.life().onEnd(_ -> pastLives.inherit(current.status()));
-    Heartbeat heartbeat = new Heartbeat(context, world.pulseLoop(), world.pulseStore());
+    Heartbeat heartbeat =
+        new Heartbeat(context, world.pulseLoop(), world.pulseStore(), world.clock());
     return new Incarnation(context, heartbeat, stalls, world.clock(), known, this, settings);
   }
 
@@ -608,6 +609,7 @@ public final class Cluster implements Writes, Owners {
             .thenCompose(_ -> lastHeartbeat.awaitOnStore(current.context.self(), current.beats()))
             .thenRun(
                 () -> {
+                  Futures.logFailure(current.freezeIfFailed(), "Freezing the node's last record");
                   if (drained == null) {
                     current = incarnate();
                     join();

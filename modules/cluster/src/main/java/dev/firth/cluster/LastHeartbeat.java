@@ -55,7 +55,8 @@ final class LastHeartbeat {
     return storage
         .damage()
         .guard(null, () -> NodeRecord.read(storage, id, least))
-        .thenAccept(_ -> {})
+        // Swaps are refused until the register of damage has looked again too.
+        .thenRun(storage.damage()::requireStoreSound)
         .exceptionallyCompose(_ -> loop.sleep(RETRY_MS).thenCompose(_ -> await(id, least)));
   }
 }

@@ -12,6 +12,8 @@ import dev.firth.sim.world.Host;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage that a node answers past. Each story must hold for all of its seeds. */
@@ -40,30 +42,53 @@ final class UnnoticedDamageStoriesTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A record that cannot be read never shows its node to be silent",
-      withExceptions = KnownMiss.class)
-  void newTablesAvoidAHungNodeWhoseRecordIsDamaged() {
-    KnownMiss.assertNoneIn(
-        3,
-        seed -> {
-          Story story = new Story(seed, 1);
-          Host hung = story.rig.start("node-3");
-          story.until(hung::started);
-          List<Stream> unused =
-              IntStream.range(0, 16).mapToObj(n -> story.another("t" + n)).toList();
-          String record = "nodes/" + hung.node().status().self().id();
-          story.faults.pause(hung, FOREVER);
-          story.world.run(250);
-          story.faults.corrupt(record, FOREVER);
-          story.world.run(10_000);
+  @Stories
+  void aWriteThatWasAcknowledgedOnAnotherDiskIsMissedWhenTheRightOneReturns(long seed) {
+    Story story = new Story(seed, 1, 600_000);
+    story.until(story.write(story.stream(0))::visible);
+    story.stopReaders();
+    story.world.run(10_000);
+    Runnable oldDisk = store(story).backUp("nodes/");
+    story.world.run(5_000);
+    Host owner = story.owner(0);
+    story.faults.hold(at(owner, Step.HEARTBEAT), 1_000);
+    story.faults.hold(at(owner, Step.SEGMENT), 500);
+    Write write = story.send(story.stream(0).via(owner.name()).patient());
+    story.world.run(490);
+    Runnable rightDisk = store(story).backUp("");
+    oldDisk.run();
+    story.until(write::acknowledged);
+    story.rig.checks().storeIsGone();
+    String segment = Damages.lastSegmentWith(story, write);
+    story.world.run(10_000);
 
-          List<Write> writes =
-              unused.stream().map(table -> story.send(table.via("node-0"))).toList();
+    store(story).lose("");
+    rightDisk.run();
+    story.world.run(Damages.A_WHILE_MS);
 
-          return !story.world.runUntil(() -> writes.stream().allMatch(Write::acknowledged), 15_000);
-        });
+    assertThat(Damages.damage(story)).anyMatch(found -> found.object().equals(segment));
+  }
+
+  @ParameterizedTest(name = "seed {0}, {1} nodes")
+  @CsvSource({"0, 4", "1, 4", "2, 4", "0, 12", "1, 12"})
+  void newTablesAvoidAHungNodeWhoseRecordIsDamaged(long seed, int nodes) {
+    Story story = new Story(seed, 1);
+    IntStream.range(3, nodes).forEach(n -> story.until(story.rig.start("node-" + n)::started));
+    Host hung = story.rig.running().getLast();
+    List<Stream> unused =
+        IntStream.range(0, 4 * nodes)
+            .mapToObj(n -> story.another("t" + n).via("node-" + n % (nodes - 1)))
+            .toList();
+    String record = "nodes/" + hung.node().status().self().id();
+    story.faults.pause(hung, FOREVER);
+    story.world.run(250);
+    story.faults.corrupt(record, FOREVER);
+    story.world.run(10_000);
+
+    List<Write> writes = unused.stream().map(story::send).toList();
+
+    story.world.run(15_000);
+    assertThat(writes).allMatch(Write::acknowledged);
   }
 
   @Test

@@ -86,6 +86,7 @@ public final class Checkpointer {
         ingest.draining(),
         Map.of(),
         null,
+        null,
         decisions);
   }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param heirsBusy how busy each of its heirs was, in percent and by ID. The heirs share out a
  *     takeover by these figures, since all of them see the same.
  * @param clock the latest setting that it knows, for watchers that its probes do not reach
+ * @param clockBaseMs the base of its clock when the heartbeat was sent, for the same watchers
  * @param decisions the outcomes of the bundles that the node coordinates
  */
 public record Progress(
@@ -29,9 +30,10 @@ public record Progress(
     boolean draining,
     Map<String, Integer> heirsBusy,
     ClusterClock.@Nullable Setting clock,
+    @Nullable Long clockBaseMs,
     Decisions decisions) {
   public static final Progress START =
-      new Progress(0, 0, null, 0, Usage.NONE, false, Map.of(), null, Decisions.NONE);
+      new Progress(0, 0, null, 0, Usage.NONE, false, Map.of(), null, null, Decisions.NONE);
 
   /** A record of an earlier format may lack some of these. */
   public Progress {
@@ -50,22 +52,50 @@ public record Progress(
         draining,
         heirsBusy,
         clock,
+        clockBaseMs,
         decisions);
   }
 
   Progress asDraining() {
     return new Progress(
-        position, replayStart, holdings, load, usage, true, heirsBusy, clock, decisions);
+        position,
+        replayStart,
+        holdings,
+        load,
+        usage,
+        true,
+        heirsBusy,
+        clock,
+        clockBaseMs,
+        decisions);
   }
 
   Progress withHeirs(Map<String, Integer> busy) {
     return new Progress(
-        position, replayStart, holdings, load, usage, draining, busy, clock, decisions);
+        position,
+        replayStart,
+        holdings,
+        load,
+        usage,
+        draining,
+        busy,
+        clock,
+        clockBaseMs,
+        decisions);
   }
 
-  public Progress withClock(ClusterClock.Setting setting) {
+  Progress withClock(ClusterClock.Time time) {
     return new Progress(
-        position, replayStart, holdings, load, usage, draining, heirsBusy, setting, decisions);
+        position,
+        replayStart,
+        holdings,
+        load,
+        usage,
+        draining,
+        heirsBusy,
+        time.setting(),
+        time.baseMs(),
+        decisions);
   }
 
   /** What is left to say of an incarnation whose log ends at this slot, and is no longer needed. */
@@ -75,6 +105,6 @@ public record Progress(
 
   /** For an incarnation that has no verdict, and whose record must go on giving its decisions. */
   public static Progress retired(long end, Decisions decisions) {
-    return new Progress(end, end, null, 0, Usage.NONE, false, Map.of(), null, decisions);
+    return new Progress(end, end, null, 0, Usage.NONE, false, Map.of(), null, null, decisions);
   }
 }

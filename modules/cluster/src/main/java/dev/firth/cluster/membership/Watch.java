@@ -31,6 +31,9 @@ public final class Watch {
   private int beatsSinceGone;
   private long logPosition;
 
+  /** Whether the last read of its record found that missing or corrupt. */
+  boolean damaged;
+
   /** Whether it is near enough on the ring to be probed every round, and judged by its silence. */
   boolean near;
 
@@ -42,6 +45,7 @@ public final class Watch {
 
   long nextReadMs = NEVER;
   long nextInquiryMs = NEVER;
+  long nextWarningMs = NEVER;
   boolean reading;
   boolean probing;
 
@@ -114,6 +118,11 @@ public final class Watch {
     return seemsGone() && goneMs - answeredMs < Timing.SILENT_MS;
   }
 
+  /** Whether nothing can show it to be alive, as it does not answer and its record is damaged. */
+  boolean untraceable(long nowMs) {
+    return damaged && nowMs - Math.max(answeredMs, aliveMs) >= Timing.SILENT_MS;
+  }
+
   boolean answers(long nowMs) {
     return nowMs - answeredMs < Timing.BEAT_MS;
   }
@@ -136,6 +145,7 @@ public final class Watch {
       record = seen;
       aliveMs = nowMs;
       beatsSinceGone++;
+      damaged = false;
     }
   }
 }

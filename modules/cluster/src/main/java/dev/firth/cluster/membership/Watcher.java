@@ -6,13 +6,16 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
 import dev.firth.runtime.Timing;
+import dev.firth.store.DamagedException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * has a live watcher however many die together, and the cost does not grow with the cluster.
  */
 final class Watcher {
+  private static final String WARN = "untraceable";
+
+  /** Well within the time for which a doubt lasts. */
+  private static final long WARNING_PAUSE_MS = Timing.MEMORY_MS / 8;
+
   private final Context context;
   private final Roster roster;
   private final Heartbeat heartbeat;
@@ -52,6 +60,14 @@ final class Watcher {
   /** Starts to watch. The listener runs after each round, and after any news of a suspect. */
   void start(Runnable listener) {
     changed = listener;
+    context
+        .peers()
+        .serve(
+            WARN,
+            body -> {
+              doubt(Json.read(body, Member.class));
+              return CompletableFuture.completedFuture(new byte[0]);
+            });
     context.life().every(Timing.TRIP_MS, this::round);
     context.life().after(0, this::round);
   }
@@ -111,10 +127,23 @@ final class Watcher {
           read(watch);
         }
         probe(watch);
+        if (watch.near && watch.untraceable(nowMs) && nowMs >= watch.nextWarningMs) {
+          watch.nextWarningMs = nowMs + WARNING_PAUSE_MS;
+          warnOthers(watch.member());
+        }
       }
     }
     probeFar();
     changed.run();
+  }
+
+  /** A node whose record is damaged cannot be retired, so the roster will never tell them. */
+  private void warnOthers(Member untraceable) {
+    for (Member other : roster.members()) {
+      if (!context.isSelf(other) && !other.url().equals(untraceable.url())) {
+        var _ = context.peers().call(other.url(), WARN, Json.write(untraceable), Timing.CALL_MS);
+      }
+    }
   }
 
   private Set<Member> near() {
@@ -199,15 +228,21 @@ final class Watcher {
         NodeRecord.read(context.storage(), watch.member().id()),
         record -> {
           watch.reading = false;
+          watch.damaged = false;
           watch.saw(record, sentMs, context.loop().nowMs());
           // However nodes are split, some node on each side reads a record of the other.
-          if (record.value().progress().clock() instanceof ClusterClock.Setting setting) {
-            clock.hear(setting);
+          Progress told = record.value().progress();
+          if (told.clock() instanceof ClusterClock.Setting setting
+              && told.clockBaseMs() instanceof Long baseMs) {
+            clock.hear(new ClusterClock.Time(baseMs, setting));
           }
           if (suspect.test(watch.member()) && !context.life().over()) {
             changed.run();
           }
         },
-        _ -> watch.reading = false);
+        error -> {
+          watch.reading = false;
+          watch.damaged |= error instanceof DamagedException;
+        });
   }
 }

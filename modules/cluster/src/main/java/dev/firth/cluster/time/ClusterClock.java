@@ -96,11 +96,6 @@ public final class ClusterClock {
     }
   }
 
-  /** Takes in a setting that has come by way of the store. */
-  public void hear(Setting told) {
-    hear(new Time(time().baseMs(), told));
-  }
-
   /** Takes in the answer to a call. Only that can show a newcomer that its own time is ahead. */
   public void hear(Time told, long askedMs) {
     Setting own = state.setting();

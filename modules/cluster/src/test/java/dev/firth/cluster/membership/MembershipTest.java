@@ -144,7 +144,7 @@ class MembershipTest {
     HoldingStore store = new HoldingStore(loop, behind, 200);
     String id = loop.nonce() + padding;
     Context context = Fixtures.context(loop, store, id, new DirectPeers("http://" + id));
-    Heartbeat heartbeat = new Heartbeat(context, loop, store);
+    Heartbeat heartbeat = new Heartbeat(context, loop, store, new ClusterClock(loop));
     Roster roster = new Roster(context);
     StoredRoster stored = new StoredRoster(context, roster);
     Health health =

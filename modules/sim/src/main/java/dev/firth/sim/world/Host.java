@@ -25,7 +25,7 @@ public final class Host {
   private final CountingAllocator allocator = new CountingAllocator();
   private final List<Runnable> onCrash = new ArrayList<>();
   private final Node node;
-  private final long monotonicOriginMs;
+  private long monotonicOriginMs;
   private long wallErrorMs;
   private long slowestComputeMs = USUAL_COMPUTE_MS;
   private boolean alive = true;
@@ -164,6 +164,12 @@ public final class Host {
 
   void send(Runnable transmission) {
     outbox.add(transmission);
+  }
+
+  /** Takes a pause off all of its clocks, as a hypervisor can. */
+  public void setAllClocksBack(long ms) {
+    monotonicOriginMs -= ms;
+    wallErrorMs -= ms;
   }
 
   long monotonicMs() {
