@@ -108,6 +108,18 @@ final class UpgradeTest {
     assertThat(formats("buckets/")).contains(3);
   }
 
+  /** The collector of write IDs counts on that, where it cannot read a table's head. */
+  @Test
+  void itMarksEveryBucketRecordThoughNoNodeAdoptsIt() {
+    String idle = "buckets/00000000-0000-0000-0000-000000000001/0";
+    ObjectNode record = read(store.list("buckets/", "").join().getFirst().key());
+    advance(idle, record.put("epoch", 7).putNull("owner"));
+
+    var _ = new LoneNode("new", loop, store);
+
+    assertThat(read("at-least/" + idle).path("counter").asLong()).isEqualTo(7);
+  }
+
   private void beat(long everyMs) {
     beat(oldRecord, everyMs);
   }

@@ -35,15 +35,20 @@ class IdsBesideDamageStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A node that never saw the head cannot tell that the table's records are all there",
-      withExceptions = AssertionError.class)
   void otherTablesPacksAreCollectedAfterARestart() {
     assertOtherPacksGo(
         story -> {
           drainAll(story);
           startAll(story);
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A record with a dead owner may yet be replaced by one that names any pack",
+      withExceptions = AssertionError.class)
+  void otherTablesPacksAreCollectedAfterACrash() {
+    assertOtherPacksGo(Damages::restartAll);
   }
 
   private static void assertOtherPacksGo(Consumer<Story> afterDamage) {
@@ -99,6 +104,24 @@ class IdsBesideDamageStoriesTest {
         });
   }
 
+  @Stories
+  void itsPacksStayThoughItsRecordHasGoneBackToItsLastOwner(long seed) {
+    Story story = new Story(seed, 1, GRACE_MS);
+    Damages.besideOnOneNode(story);
+    story.write(story.stream(0));
+    Runnable goBack = store(story).backUp(bucketKey(story));
+    drainAll(story);
+    List<String> packs = packsOf(story, bucketKey(story));
+
+    corruptHead(story);
+    goBack.run();
+    story.rig.checks().replaced(bucketKey(story));
+    startAll(story);
+    story.world.run(A_WHILE_MS);
+
+    assertThat(store(story).keysUnder(Packs.PREFIX)).containsAll(packs);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"gone back", "lost"})
   void noPackGoesIfOnlyAMarkShowsThatARecordIs(String harm) {
@@ -126,16 +149,21 @@ class IdsBesideDamageStoriesTest {
     story.world.run(A_WHILE_MS);
     settle(story, story.stream(0));
     drainAll(story);
-    List<String> packs =
-        Json.read(store(story).peek(key), BucketRecord.class).ids().keys().toList();
+    List<String> packs = packsOf(story, key);
 
     corruptHead(story);
     harm.accept(story, goBack);
     startAll(story);
     story.world.run(A_WHILE_MS);
 
-    assertThat(packs).isNotEmpty();
     assertThat(store(story).keysUnder(Packs.PREFIX)).containsAll(packs);
+  }
+
+  private static List<String> packsOf(Story story, String key) {
+    List<String> packs =
+        Json.read(store(story).peek(key), BucketRecord.class).ids().keys().toList();
+    assertThat(packs).isNotEmpty();
+    return packs;
   }
 
   private static Runnable corruptHead(Story story) {

@@ -1,7 +1,11 @@
 package dev.firth.store;
 
+import dev.firth.runtime.Futures;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** An object on the store is missing, corrupt, or older than this node knows that it must be. */
 public final class DamagedException extends FirthException {
@@ -36,6 +40,15 @@ public final class DamagedException extends FirthException {
     return error instanceof DamagedException damage
         ? damage
         : corrupt(key, String.valueOf(error.getMessage()).lines().findFirst().orElse(""));
+  }
+
+  /** For {@code exceptionallyCompose}: goes on with other work after damage, and else fails. */
+  public static <T> Function<Throwable, CompletableFuture<T>> onDamage(
+      Supplier<CompletableFuture<T>> instead) {
+    return error ->
+        Futures.cause(error) instanceof DamagedException
+            ? instead.get()
+            : CompletableFuture.failedFuture(error);
   }
 
   public String key() {

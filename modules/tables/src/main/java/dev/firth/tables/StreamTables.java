@@ -83,13 +83,14 @@ public interface StreamTables {
   /**
    * The committed offsets of all tables. A bucket that is still at its table's origin has 0.
    *
-   * @param damaged the tables whose heads are damaged, and whose offsets are the last ones seen
+   * @param damaged the names whose heads are damaged. Their offsets are the last ones seen, and are
+   *     left out if there are none.
    */
-  record Offsets(Map<TableRef, List<Long>> byTable, List<TableRef> damaged) {
+  record Offsets(Map<TableRef, List<Long>> byTable, List<TableName> damaged) {
     public static final Offsets NONE = new Offsets(Map.of(), List.of());
   }
 
-  /** Reads every head. A damaged one fails this, unless it is cached or in an earlier result. */
+  /** Reads every head. For a damaged one it goes by the cache, or by an earlier result. */
   CompletableFuture<Offsets> offsets(Offsets earlier);
 
   /** Fetches what {@link #rescue} would need, because it is likely to be called soon. */

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,8 @@ public final class IdCollector {
   private final Map<String, CompletableFuture<Holdings>> holdings = new HashMap<>();
   private final Map<String, Long> settledBelow = new HashMap<>();
   private final Set<String> named = new HashSet<>();
+  private final Set<String> listed = new HashSet<>();
+  private boolean anyHeadDamaged;
 
   /** Set when a swap that the pass cannot see may still land, and name any pack. */
   private boolean unsure;
@@ -156,13 +159,14 @@ public final class IdCollector {
         .thenCompose(
             offsets -> {
               lastOffsets.set(offsets);
-              return (offsets.damaged().isEmpty() ? Futures.done() : readMarks())
+              anyHeadDamaged = !offsets.damaged().isEmpty();
+              return (anyHeadDamaged ? readMarks() : Futures.done())
                   .thenCompose(_ -> keys(BucketRecords.PREFIX))
                   .thenCompose(
                       keys -> {
-                        Set<String> listed = Set.copyOf(keys);
+                        listed.addAll(keys);
                         unsure |= !listed.containsAll(markedEpochs.keySet());
-                        return expect(offsets.byTable(), listed)
+                        return expect(offsets.byTable())
                             .thenCompose(_ -> Waves.each(keys, Waves.RECORDS, this::readBucket));
                       });
             });
@@ -184,7 +188,7 @@ public final class IdCollector {
   }
 
   /** A bucket that has rows has a record. Were that missing, its packs would look like garbage. */
-  private CompletableFuture<Void> expect(Map<TableRef, List<Long>> offsets, Set<String> listed) {
+  private CompletableFuture<Void> expect(Map<TableRef, List<Long>> offsets) {
     List<CompletableFuture<BucketRecords.Read>> missing = new ArrayList<>();
     offsets.forEach(
         (table, ends) -> {
@@ -225,7 +229,9 @@ public final class IdCollector {
                         if (behind && !unsure) {
                           return doubtUnlessHeld(key, record.value());
                         }
-                        return state == NodeRecord.State.RETIRED && !behind
+                        // Without its head, it cannot be told from a record that has gone back.
+                        boolean judged = !anyHeadDamaged || committed.containsKey(key);
+                        return state == NodeRecord.State.RETIRED && !behind && judged
                             ? records.vacate(key, record)
                             : Futures.done();
                       });
@@ -267,9 +273,14 @@ public final class IdCollector {
   /** A doubling copies names to new records, which the pass may have listed too early to see. */
   private boolean splitMeanwhile(String key, BucketRecord record) {
     String table = key.substring(0, key.lastIndexOf('/') + 1);
-    return record.buckets() > 0
-        && committed.containsKey(table + 0)
-        && !committed.containsKey(table + (record.buckets() - 1));
+    if (record.buckets() == 0) {
+      return false;
+    }
+    return committed.containsKey(table + 0)
+        ? !committed.containsKey(table + (record.buckets() - 1))
+        // An upper half has no mark until it has had an owner.
+        : anyHeadDamaged
+            && !IntStream.range(0, record.buckets()).allMatch(n -> listed.contains(table + n));
   }
 
   private CompletableFuture<NodeRecord.State> state(@Nullable Member owner) {

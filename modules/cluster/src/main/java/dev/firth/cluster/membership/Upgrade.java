@@ -2,6 +2,7 @@ package dev.firth.cluster.membership;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.runtime.Futures;
 import dev.firth.store.Stored;
 import dev.firth.wire.ErrorCode;
@@ -40,11 +41,12 @@ public final class Upgrade {
         .thenAccept(heard -> heard.ifPresent(Upgrade::refuse));
   }
 
-  /** Freezes the members, and puts every table out of their reach. */
+  /** Freezes the members, puts every table out of their reach, and adds the marks they left out. */
   static CompletableFuture<Void> fence(Context context, List<Member> members) {
     return Liveness.live(context.storage(), members)
         .thenCompose(live -> Futures.each(live, record -> freeze(context, record)))
-        .thenCompose(_ -> context.streams().upgradeHeads());
+        .thenCompose(_ -> context.streams().upgradeHeads())
+        .thenCompose(_ -> new BucketRecords(context).markAll());
   }
 
   private static CompletableFuture<Void> freeze(Context context, Stored<NodeRecord> record) {

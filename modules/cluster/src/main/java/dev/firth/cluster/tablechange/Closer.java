@@ -1,7 +1,7 @@
 package dev.firth.cluster.tablechange;
 
+import static dev.firth.store.DamagedException.onDamage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
@@ -19,7 +19,6 @@ import dev.firth.cluster.membership.StoredRoster;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Timing;
-import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
 import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
@@ -96,11 +95,7 @@ public final class Closer {
                 .records()
                 .find(table, bucket)
                 .thenCompose(read -> close(read, stopped))
-                .exceptionallyCompose(
-                    error ->
-                        Futures.cause(error) instanceof DamagedException
-                            ? closeDamaged(table, bucket, stopped)
-                            : failedFuture(error)));
+                .exceptionallyCompose(onDamage(() -> closeDamaged(table, bucket, stopped))));
   }
 
   /** Any member may be the owner that the record named. One that joins later sees the drop. */
@@ -136,11 +131,7 @@ public final class Closer {
               return Futures.map(urls, url -> ask(url, inquiry))
                   .thenApply(answers -> answers.contains(true) || knowsDamage(inquiry));
             })
-        .exceptionallyCompose(
-            error ->
-                Futures.cause(error) instanceof DamagedException
-                    ? completedFuture(true)
-                    : failedFuture(error));
+        .exceptionallyCompose(onDamage(() -> completedFuture(true)));
   }
 
   private CompletableFuture<Boolean> ask(String url, Inquiry inquiry) {
@@ -220,11 +211,7 @@ public final class Closer {
                           .thenApply(log -> log.stream().anyMatch(Segment::isSeal));
                   case RETIRED -> completedFuture(true);
                 })
-        .exceptionallyCompose(
-            error ->
-                Futures.cause(error) instanceof DamagedException
-                    ? sealWithoutRecord(owner.id())
-                    : failedFuture(error));
+        .exceptionallyCompose(onDamage(() -> sealWithoutRecord(owner.id())));
   }
 
   /**

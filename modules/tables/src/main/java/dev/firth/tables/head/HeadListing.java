@@ -76,10 +76,10 @@ public final class HeadListing {
                       Map<TableRef, List<Long>> last = new LinkedHashMap<>(earlier.byTable());
                       last.keySet().removeIf(table -> !table.name().equals(name));
                       last.putAll(offsets(name, heads.cached(name).head()));
-                      if (last.isEmpty() || !(Futures.cause(error) instanceof DamagedException)) {
+                      if (!(Futures.cause(error) instanceof DamagedException)) {
                         return CompletableFuture.failedFuture(error);
                       }
-                      all.damaged().addAll(last.keySet());
+                      all.damaged().add(name);
                       return completedFuture(last);
                     })
                 .thenAccept(all.byTable()::putAll);
