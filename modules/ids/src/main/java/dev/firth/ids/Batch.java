@@ -44,8 +44,8 @@ final class Batch {
   /** See {@link Digest#buckets}. */
   private int buckets;
 
-  /** See {@link Digest#legacy}. */
-  private boolean legacy;
+  /** See {@link Digest#strict}. */
+  private boolean strict = true;
 
   Batch(int expected) {
     entries = new long[(expected + expected / 8 + 1) * STRIDE];
@@ -71,7 +71,7 @@ final class Batch {
       int stored = EPOCH_AND_STUB + Integer.bitCount(marked - count);
       Batch batch = new Batch(count);
       batch.buckets = name.buckets();
-      batch.legacy = !name.strict();
+      batch.strict = name.strict();
       batch.endOffset = in.getLong();
       LongBuffer longs = in.asLongBuffer();
       in.position(in.position() + 8 * stored * count);
@@ -138,7 +138,7 @@ final class Batch {
             (int) (origin >> 32),
             (int) origin,
             buckets,
-            legacy);
+            strict);
       }
     }
     return null;
@@ -175,7 +175,7 @@ final class Batch {
         column(starts, XXH64),
         schemaId,
         buckets,
-        legacy);
+        strict);
   }
 
   private long[] column(int[] starts, int field) {

@@ -11,9 +11,9 @@ import net.jpountz.xxhash.XXHashFactory;
  * @param schemaId the schema that the rows were encoded in
  * @param value the hash of that encoding
  * @param buckets the N that chose the rows, or 0 if their bucket has not been split since
- * @param legacy a release up to 0.4.0 logged the write, and may have changed its values
+ * @param strict false if a release up to 0.4.0 logged the write, and may have changed its values
  */
-public record Digest(int schemaId, Kind kind, long value, int buckets, boolean legacy) {
+public record Digest(int schemaId, Kind kind, long value, int buckets, boolean strict) {
   private static final XXHash64 HASH = XXHashFactory.fastestInstance().hash64();
 
   /** The hash function of a digest. */
@@ -32,7 +32,7 @@ public record Digest(int schemaId, Kind kind, long value, int buckets, boolean l
   }
 
   public Digest(int schemaId, long xxh64) {
-    this(schemaId, Kind.XXH64, xxh64, 0, false);
+    this(schemaId, Kind.XXH64, xxh64, 0, true);
   }
 
   /** The value to store for a new write's rows. */
@@ -55,6 +55,6 @@ public record Digest(int schemaId, Kind kind, long value, int buckets, boolean l
   }
 
   Digest in(IdSnapshot.Digests run) {
-    return new Digest(schemaId, kind, value, run.buckets(), !run.strict());
+    return new Digest(schemaId, kind, value, run.buckets(), run.strict());
   }
 }

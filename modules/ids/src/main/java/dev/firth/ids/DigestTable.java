@@ -17,27 +17,27 @@ final class DigestTable {
   private final long[] digests;
   private final int schemaId;
   private final int buckets;
-  private final boolean legacy;
+  private final boolean strict;
 
   /**
    * The arrays are parallel, in order of {@code highs}. All digests are XXH64, of rows in one
    * schema.
    */
   DigestTable(
-      long[] highs, long[] lows, long[] digests, int schemaId, int buckets, boolean legacy) {
+      long[] highs, long[] lows, long[] digests, int schemaId, int buckets, boolean strict) {
     this.highs = highs;
     this.lows = lows;
     this.digests = digests;
     this.schemaId = schemaId;
     this.buckets = buckets;
-    this.legacy = legacy;
+    this.strict = strict;
   }
 
   /** The ID's digest. Null proves nothing, as the store may still have the ID. */
   @Nullable Digest find(IdKey key) {
     int at = Arrays.binarySearch(highs, key.high());
     return at >= 0 && lows[at] == key.low()
-        ? new Digest(schemaId, Digest.Kind.XXH64, digests[at], buckets, legacy)
+        ? new Digest(schemaId, Digest.Kind.XXH64, digests[at], buckets, strict)
         : null;
   }
 

@@ -45,7 +45,7 @@ public record IdSnapshot(
    * The range of an object that holds the writes of one checkpoint, made at that time, and the
    * {@link Digest#buckets} of them all.
    *
-   * @param strict false if they are {@link Digest#legacy}
+   * @param strict whether they are {@link Digest#strict}
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record Details(
@@ -66,7 +66,7 @@ public record IdSnapshot(
   /**
    * A run of digests, the size of its blocks, and the {@link Digest#buckets} of them all.
    *
-   * @param strict false if they are {@link Digest#legacy}
+   * @param strict whether they are {@link Digest#strict}
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record Digests(Run directory, long bytes, int buckets, boolean strict) {

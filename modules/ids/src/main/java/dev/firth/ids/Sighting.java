@@ -26,7 +26,7 @@ public sealed interface Sighting {
    * @param epoch the one in which it was logged
    * @param stub tells which sending of the write was logged, or is 0
    * @param buckets see {@link Digest#buckets}. Unless it is 0, the rest is of the wider bucket.
-   * @param legacy see {@link Digest#legacy}
+   * @param strict see {@link Digest#strict}
    */
   record Recent(
       long offset,
@@ -37,10 +37,10 @@ public sealed interface Sighting {
       int epoch,
       int stub,
       int buckets,
-      boolean legacy)
+      boolean strict)
       implements Sighting {
     public Recent(long offset, int rowCount, int schemaId, long xxh64, int epoch, int stub) {
-      this(offset, rowCount, schemaId, Digest.Kind.XXH64, xxh64, epoch, stub, 0, false);
+      this(offset, rowCount, schemaId, Digest.Kind.XXH64, xxh64, epoch, stub, 0, true);
     }
 
     public Recent(long offset, int rowCount, int schemaId, long xxh64) {
@@ -51,12 +51,12 @@ public sealed interface Sighting {
     Recent keptUnder(String id) {
       return ProducerIds.isSequenced(id)
           ? new Recent(
-              offset, rowCount, schemaId, kind, digest + offset, epoch, stub, buckets, legacy)
+              offset, rowCount, schemaId, kind, digest + offset, epoch, stub, buckets, strict)
           : this;
     }
 
     public Digest toDigest() {
-      return new Digest(schemaId, kind, digest, buckets, legacy);
+      return new Digest(schemaId, kind, digest, buckets, strict);
     }
   }
 

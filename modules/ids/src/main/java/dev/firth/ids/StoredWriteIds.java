@@ -334,8 +334,16 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
                 jobs ->
                     withNewPack(pack -> new Merge(loop, storage, reader, memory, pack, jobs).run()))
             .whenComplete((_, _) -> choices.forEach(choice -> choice.end().run()))
-            .thenRun(this::maybeMerge),
+            .thenRun(this::maybeMerge)
+            .exceptionallyCompose(this::failUnlessReplaced),
         "Merging write IDs");
+  }
+
+  /** The packs of an incarnation that has been taken over are collected, and that is no fault. */
+  private CompletableFuture<Void> failUnlessReplaced(Throwable error) {
+    return closed
+        ? Futures.done()
+        : live.get().thenCompose(is -> is ? CompletableFuture.failedFuture(error) : Futures.done());
   }
 
   private CompletableFuture<Merge.Job> withDirectories(Merge.Job job) {

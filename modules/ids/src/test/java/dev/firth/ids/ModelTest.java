@@ -106,7 +106,7 @@ class ModelTest {
     long digest = kind == Digest.Kind.CRC32C ? random.nextInt() : random.nextLong();
     var write =
         new Sighting.Recent(
-            model.offset, random.nextInt(4), random.nextInt(3), kind, digest, 0, 0, 0, false);
+            model.offset, random.nextInt(4), random.nextInt(3), kind, digest, 0, 0, 0, true);
     model.ids.add(id, write);
     model.accepted.put(id, write);
     model.log.add(new WriteIds.Logged(id, write));

@@ -98,7 +98,7 @@ public final class Repeats {
   }
 
   private Verdict compare(StreamLayout layout, Share share, Digest first) {
-    if (share.basis().claim() == Basis.Claim.LEGACY_REPEAT && !first.legacy()) {
+    if (share.basis().claim() == Basis.Claim.LEGACY_REPEAT && first.strict()) {
       return Verdict.OTHER_ROWS;
     }
     Stream<Retries.Encoded> encodings = Stream.of(new Retries.Encoded(share.rows(), false));

@@ -73,7 +73,7 @@ public record Entry(
   public Sighting.Recent sighting() {
     return digest == NO_DIGEST
         ? new Sighting.Recent(
-            offset, rowCount, schemaId, Digest.Kind.CRC32C, checksum, (int) epoch, stub, 0, true)
+            offset, rowCount, schemaId, Digest.Kind.CRC32C, checksum, (int) epoch, stub, 0, false)
         : new Sighting.Recent(offset, rowCount, schemaId, digest, (int) epoch, stub);
   }
 

@@ -57,7 +57,7 @@ class RepeatsTest {
   @Test
   void aCrcThatAnEarlierReleaseStoredStillTellsARetry() {
     int crc = Crc.of(split(rows(3, 7), 0, 1).getFirst().rows());
-    List<Digest> first = List.of(new Digest(0, Digest.Kind.CRC32C, crc, 0, true));
+    List<Digest> first = List.of(new Digest(0, Digest.Kind.CRC32C, crc, 0, false));
     assertThat(isRetry(split(rows(3, 7), 1, 1).getFirst(), first)).isTrue();
     assertThat(isRetry(split(rows(3, 8), 1, 1).getFirst(), first)).isFalse();
   }
