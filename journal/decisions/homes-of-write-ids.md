@@ -28,7 +28,7 @@ Now only the home is asked whether an ID is new, and only the home reads a diges
 ## Stores of earlier releases
 
 Their IDs lie only in the buckets of their rows, and are stored as hashes, so they cannot be moved to their homes. A snapshot of IDs says whether it is `homed`. A bucket that is not is asked about every write that brings it rows, as before.
-So a repeat of an old write is still known. Other keys under an old ID are still taken, and nothing can mend that.
+So a repeat of an old write is still known. Other keys under an old ID are still taken, and [mending that](../bugs/old-ids-are-checked-less-strictly.md) would slow every write.
 
 ## The format
 

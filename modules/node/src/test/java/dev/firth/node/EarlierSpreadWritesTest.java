@@ -30,6 +30,7 @@ import org.apache.iceberg.data.Record;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Release 0.3.0 committed a write of several buckets in a round, and stored its ID in each of them
@@ -134,6 +135,14 @@ final class EarlierSpreadWritesTest {
     }
     checkTrueRepeats();
     checkTable();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the buckets of its first rows know the ID, and they are not asked",
+      withExceptions = AssertionError.class)
+  void otherKeysCannotUseAnOldId() {
+    assertThat(refusal("w@7:1", rows(NEW_KEYS, "other"), Claim.NEW)).isEqualTo(ErrorCode.ID_REUSED);
   }
 
   /** Other keys are taken unless the ID's home knows it: no other bucket of the first is asked. */
