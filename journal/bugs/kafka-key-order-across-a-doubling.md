@@ -44,6 +44,12 @@ The third test of the clients found two more:
 - A member that worked 22 s between polls never got a grandchild. Each expiry of its cursor changed its position, and any change counted as progress. Now only a new highest offset does.
 - Beside a twin with the same host and client ID that had caught up, 3,800 of 30,600 rows came late. I had thought that a twin could only cause a wait, but its offset ended the wait before the consumer's own first Fetch. Now no wait ends in its first second, and the lowest of all connections' offsets counts.
 
+The fourth found three:
+
+- A member went back to the beginning while the child waited, and 38,315 of 200,200 rows came late. Reading the parent again passed for standing still. A lower fetched offset now starts the count of progress anew.
+- A consumer in no group took over 10 s for each Fetch, and about 15,000 of 40,200 rows came late. Its expired cursor passed for one that does not read the parent. A wait now remembers the last fetched offset.
+- If an erasure gives up a child's first offsets, its first read does not wait. That is **open**, with no fix tried and no test.
+
 **Cost:** at a child's first offset, every consumer waits 1 s, and up to 13 s if the parent's leader has just changed. A member waits for the next commit, or 30 s if none comes. Each waiting connection makes one call a second to each node.
 
 **Still open:** the two limits. A consumer that has paused the parent sends the same requests as one that will never read it. A capture with librdkafka showed the same Fetch of 86 bytes from both, apart from its correlation ID.

@@ -13,6 +13,8 @@
 | Give the early offset when time runs out, as 0.4.0 did | It is a wrong answer with no error. The client is now told to try again. |
 | Store each row's time of writing | It alone is exact, but changes the formats of logs and files. |
 
+The fourth test of the clients searched for a time one minute ahead, and got records of the last seconds, which passed for a backlog. The 10 s now end no later than the present.
+
 **Cost:** a search reads rows again. It skips a record that was stamped just before the time and written after it, as Kafka does.
 
 **Still open:** the offset stays early for records with old timestamps or none, and for those that an outage kept from their file for over 10 s. A read that ends there misses them.

@@ -41,6 +41,14 @@ class SearchByTimeTest {
   }
 
   @Test
+  void recordsAreNoBacklogForLyingBeforeAFutureTime() throws Exception {
+    long nowMs = System.currentTimeMillis();
+    String topic = create();
+    write(topic, nowMs, HOUR_MS);
+    assertThat(offsetAt(topic, nowMs + 2 * HOUR_MS)).isEqualTo(NONE);
+  }
+
+  @Test
   void stopsAtABacklog() throws Exception {
     assertThat(search(-HOUR_MS, -1, 0)).isEqualTo(0);
     assertThat(search(-2, -1, -HOUR_MS, 0)).isEqualTo(2);

@@ -37,6 +37,9 @@ final class Parents {
     /** By parent. A position falls back to the committed one whenever its cursor expires. */
     final Map<Integer, Long> highest = new HashMap<>();
 
+    /** By parent, the last fetched offset that was seen. It outlasts a slow consumer's cursor. */
+    final Map<Integer, Long> fetched = new HashMap<>();
+
     Wait(long nowMs) {
       beganMs = nowMs;
       movedMs = nowMs;
@@ -144,10 +147,14 @@ final class Parents {
     wait.assigned = known.isAssigned(bucket);
     boolean passed = askedMs >= wait.beganMs + LOOK_MS;
     for (Parent parent : withRowsBefore(bucket)) {
-      long reached = known.before(bucket, parent.bucket()).orElse(parent.end());
+      long earlier = wait.fetched.getOrDefault(parent.bucket(), parent.end());
+      long fetched = known.fetched(parent.bucket()).orElse(earlier);
+      wait.fetched.put(parent.bucket(), fetched);
+      long reached = known.before(bucket, parent.bucket()).orElse(fetched);
       if (reached < parent.end()) {
         passed = false;
-        if (reached > wait.highest.getOrDefault(parent.bucket(), -1L)) {
+        boolean rewound = fetched < earlier;
+        if (rewound || reached > wait.highest.getOrDefault(parent.bucket(), -1L)) {
           wait.highest.put(parent.bucket(), reached);
           wait.movedMs = askedMs;
         }

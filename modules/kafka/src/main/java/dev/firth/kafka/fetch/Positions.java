@@ -62,7 +62,7 @@ public final class Positions {
       return members.stream().anyMatch(member -> member.assigned().contains(partition));
     }
 
-    private OptionalLong fetched(int partition) {
+    OptionalLong fetched(int partition) {
       return fetches.stream()
           .filter(each -> each.partition() == partition)
           .mapToLong(Fetched::offset)

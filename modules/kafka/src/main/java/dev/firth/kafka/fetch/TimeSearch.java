@@ -75,7 +75,13 @@ final class TimeSearch {
             recorded.thenCompose(
                 fromMs ->
                     resume(
-                        new Search(table, bucket, fromMs - JUST_BEFORE_MS, timeMs, end, untilMs),
+                        new Search(
+                            table,
+                            bucket,
+                            Math.min(fromMs, loop.wallMs()) - JUST_BEFORE_MS,
+                            timeMs,
+                            end,
+                            untilMs),
                         from)));
   }
 

@@ -89,6 +89,29 @@ class ParentsTest {
   }
 
   @Test
+  void aParentThatIsReadAgainDoesNotStandStill() {
+    var member = List.of(new InGroup(Set.of(0, 1), Map.of()));
+    var child = parents.passed(1, 10);
+    for (int offset : List.of(9, 0, 2, 4, 6, 8)) {
+      know(member, new Fetched(0, offset));
+      assertWaits(child, Parents.STILL_MS / 2);
+    }
+    know(member, new Fetched(0, 10));
+    assertEnds(child);
+  }
+
+  @Test
+  void aSlowConsumerInNoGroupStillReadsItsParent() {
+    know(List.of(), new Fetched(0, 5));
+    var child = parents.passed(1, 10);
+    assertWaits(child, 2 * Parents.LOOK_MS);
+    know(List.of());
+    assertWaits(child, Parents.STILL_MS / 2);
+    know(List.of(), new Fetched(0, 10));
+    assertEnds(child);
+  }
+
+  @Test
   void aTwinThatHasCaughtUpDoesNotEndTheWait() {
     know(List.of(), new Fetched(0, 25));
     var child = parents.passed(1, 10);
