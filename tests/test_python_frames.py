@@ -15,6 +15,7 @@ import pytest
 import firth
 from firth._casts import fit
 from firth._frames import as_arrow
+from firth._spool import stored
 
 MEMBERS = pa.struct([("text", pa.string()), ("n", pa.int32()), ("x", pa.float64())])
 TARGET = pa.schema([("s", MEMBERS), ("l", pa.list_(pa.float64())), ("x", pa.float64())])
@@ -120,3 +121,27 @@ def test_a_map_with_a_key_twice_is_not_imported(kind: pa.DataType, a: Any, b: An
     assert imported(rows.slice(0, 1), maps) == [good]
     with pytest.raises(firth.FirthError, match="same key twice"):
         imported(rows, maps)
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        [{"x": 0.0}, {b"x": 1.5}],
+        [np.datetime64(7, ("ms", 10))],
+        [np.array([7], "datetime64[10ms]")],
+    ],
+)
+def test_cells_that_pyarrow_would_misread_are_refused(cells: list[Any]) -> None:
+    with pytest.raises(firth.FirthError, match="Column 's"):
+        converted("s", *cells)
+
+
+def test_a_spool_takes_only_what_it_can_read_back() -> None:
+    table = as_arrow(pd.DataFrame({"bin": pd.cut([1.0], [0.0, 2.0])}), TARGET)
+    assert table is not None
+    _, rows = stored.decode(stored.encode("w:1", table))
+    assert pa.table(rows)["bin"].chunk(0).storage.to_pylist() == [{"left": 0, "right": 2}]
+
+    nested = pa.table({"s": pa.StructArray.from_arrays([table["bin"].chunk(0)], ["bin"])})
+    with pytest.raises(firth.FirthError, match="could not read"):
+        stored.encode("w:2", nested)

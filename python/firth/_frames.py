@@ -213,6 +213,8 @@ class _Objects:
         if isinstance(value, dict):
             self._containers.add(path)
             for name, item in value.items():
+                if not isinstance(name, str):
+                    raise invalid(f"Column '{path}': the key {name!r} is not a str")
                 self._see(f"{path}.{name}", item)
         elif _is_list(value):
             self._containers.add(path)
@@ -274,6 +276,11 @@ def _kind(path: str, value: Any) -> str | None:
         return f"datetimes {'with' if value.tzinfo else 'without'} a time zone"
     if isinstance(value, datetime.time) and value.tzinfo:
         raise invalid(f"Column '{path}': expected a time without a time zone")
+    if (
+        type(value).__name__ == "datetime64"
+        and sys.modules["numpy"].datetime_data(value.dtype)[1] > 1
+    ):
+        raise invalid(f"Column '{path}': {value.dtype} needs a plain unit, such as ms")
     if _is_duration(value):
         return "durations"
     return next((name for kind, name in _KINDS if isinstance(value, kind)), type(value).__name__)

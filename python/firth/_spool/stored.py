@@ -9,6 +9,7 @@ from typing import Any
 
 import pyarrow as pa
 
+from firth._errors import invalid
 from firth._messages import serialized
 from firth._values import plain
 from firth._write import as_one_batch
@@ -28,7 +29,21 @@ def encode(write_id: str, rows: pa.Table | list[Any]) -> bytes:
     head = write_id.encode() + b"\0"
     if isinstance(rows, list):
         return head + _DICTS + pickle.dumps(plain(rows), _PICKLE_PROTOCOL)
-    return b"".join((head, _ARROW, serialized(as_one_batch(rows))))
+    stream = serialized(_without_categories_of_extensions(as_one_batch(rows)))
+    try:
+        pa.ipc.open_stream(stream).read_all()
+    except pa.ArrowException as error:
+        raise invalid(f"The spool could not read these rows back: {error}") from error
+    return b"".join((head, _ARROW, stream))
+
+
+def _without_categories_of_extensions(batch: pa.RecordBatch) -> pa.RecordBatch:
+    """pyarrow cannot read those, such as the intervals of `pandas.cut`."""
+    for n, (field, column) in enumerate(zip(batch.schema, batch.columns, strict=True)):
+        if pa.types.is_dictionary(field.type) and isinstance(column.dictionary, pa.ExtensionArray):
+            plain_field = field.with_type(field.type.value_type)
+            batch = batch.set_column(n, plain_field, column.dictionary.take(column.indices))
+    return batch
 
 
 def decode(data: bytes) -> tuple[str, pa.Table | list[Any]]:
