@@ -21,5 +21,7 @@ A record, named by the digest in the import's mark, tells the collector which co
 **What remains.** A search that ends before the commit deletes the import's files. The commit is then refused, so only work is lost.
 A search with a limit of minutes, which Iceberg's Java action allows, can delete the files of any writer's next commit. No writer can prevent that, since its files must exist before a version names them.
 
+**On real processes,** with all clocks moved on by two days, Spark's procedure picked an open import's file and manifest in a dry run. We committed, deleted all that it had picked, and read every row.
+
 **Tests.** Six of the ten cases in `OrphanSearchTest` that concern files failed before the fix. `EarlierStoresTest` commits an old import of each release, and fails for all four without it.
 `ImportsTest.onlyWhatAClosedImportDoesNotNeedIsCollected` commits after three days, so it now requires that just the new copies stay.

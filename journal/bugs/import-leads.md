@@ -16,11 +16,14 @@
 | `""` under a Hive null folder, and microseconds or a time of day under `--nanos long`, are refused | They stop the import, and lose nothing. Left. |
 | The collector warned of each healthy import of 0.4.0 | It no longer does, where no digest was ever stored. No test shows it. |
 | Small Parquet inputs are never merged | No promise is broken: the manual lists imported files among those that compaction leaves. [Merging them](import-file-for-each-input.md) would be a feature. |
+| `--partition-by 'day(ts)'` on text prints a stack trace | Not reproduced in a run: it prints one line, and exits with 2 |
+| Python's `datetime.min` at +01:00 lies in the year 0 | In a run, PyIceberg and `firth scan` read back the exact instant |
+| A plan of 0.4.0 that mixes files and relative paths is refused if it is sent again | Left. Nothing is written, and its open import can still be worked on and committed. |
 | Pages of inputs are never deleted | They are needed, to [follow a rollback](import-rolled-back-files.md) |
 | An open import is never cleaned up | Nothing tells it from one that will be resumed |
 | A late copy of a winning attempt stays until its table is purged | Left. It takes a node that is paused for over a grace period in the middle of a copy, and costs only room. |
 
 ## The changes that break users of 0.4.0
 
-Each was weighed again, and all were kept, since each stands between a user and a doubled, dropped or changed row.
+Each was weighed twice, and all were kept, since each stands between a user and a doubled, dropped or changed row.
 The closest case was `--nanos long`, which a `--schema` with a long now needs too. Letting the schema suffice would bring the bug back for nightly jobs, which give it every night: files that change from a count of milliseconds to timestamps would mix two units.

@@ -26,4 +26,4 @@ Dropping the condition on short lines was rejected, since any letter that ends i
 
 **Tests:** `noTwoTearsSwallowARowThatFitsItsColumns`, and `proseThatEndsLikeATearIsOneCell` for the other side.
 
-**No fix** is possible where nothing between the tears fits typed columns. `2,"to`, a line end and `"` are byte for byte what every writer makes of a note that ends with a line end, so a reader must load both or refuse both. `aTearAfterTheQuoteThatStartsALineIsNoticed` is expected to fail. `--expect-rows` catches it.
+**No fix** is possible where nothing between the tears fits typed columns. `2,"to`, a line end and `"` are byte for byte what every writer makes of a note that ends with a line end, so a reader must load both or refuse both. `aNoteThatEndsItsLineIsWrittenAsTwoTornLinesAre` makes both files with a CSV library, and shows that they are equal. The same holds for any tears that leave valid CSV, since a writer that is given those cells writes those bytes. `aTearAfterTheQuoteThatStartsALineIsNoticed` is expected to fail. `--expect-rows` catches it.
