@@ -6,12 +6,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.store.Storage;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An erasure takes the paths of a table's input files, and the table still knows those files. */
 class ErasedInputsTest {
@@ -83,6 +86,23 @@ class ErasedInputsTest {
     assertThat(node.ask("POST planned/parts/0/attempts").path("input").asText()).isEqualTo("/new");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The commit copies the bounds that it has read",
+      withExceptions = AssertionError.class)
+  void aCommitThatRacesItBringsNoPathBack() {
+    jobs.load("first", SECRET, "mon");
+    jobs.prepare("racing", "'new_files': true, 'inputs': ['/other']", "tue");
+    CompletableFuture<Void> pause = node.store.holdWrites("records/");
+    CompletableFuture<JsonNode> commit = node.start("POST racing/commit", "");
+
+    erase();
+    pause.complete(null);
+    jobs.loop.await(commit);
+
+    assertThat(holders()).isEmpty();
+  }
+
   private void requireOnlyTheFirstFile() {
     JsonNode had =
         node.ask(
@@ -99,7 +119,7 @@ class ErasedInputsTest {
     jobs.loop.advance(5_000);
     UUID table = UUID.fromString(node.table("GET").at("/metadata/table-uuid").asText());
     jobs.loop.await(
-        new Redaction(jobs.loop, node.storage)
+        new Redaction(jobs.loop, new Storage(jobs.loop, jobs.store))
             .run(new TableRef(table, TableName.parse("fleet.history"))));
   }
 
