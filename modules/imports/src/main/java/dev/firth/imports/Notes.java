@@ -28,9 +28,9 @@ final class Notes {
   /** A worker that has said nothing for so long is taken for gone. */
   static final long SILENT_MS = 30_000;
 
-  private static final String NOTES = "imports/notes/";
+  static final String NOTES = "imports/notes/";
   private static final String WORKER = "worker-";
-  private static final String FAILED = "failed-";
+  static final String FAILED = "failed-";
   private static final String COMMIT = "commit";
   private static final int MESSAGE_CHARS = 2_000;
 
@@ -87,12 +87,6 @@ final class Notes {
     return put(
         folder(plan) + FAILED + (part == null ? COMMIT : part),
         new FailureNote(Versioned.FORMAT, new Failure(part, cut, loop.wallMs())));
-  }
-
-  CompletableFuture<Void> deleteFailures(Plan plan) {
-    return storage
-        .list(folder(plan) + FAILED)
-        .thenCompose(notes -> storage.delete(notes.stream().map(Listed::key).toList()));
   }
 
   /** Notes why some work was refused with this code, before its caller is told. */

@@ -10,110 +10,193 @@ import dev.firth.runtime.Loop;
 import dev.firth.store.Blob;
 import dev.firth.store.Checksums;
 import dev.firth.store.DamagedException;
+import dev.firth.store.Listed;
 import dev.firth.store.Storage;
-import dev.firth.tables.ImportTables.Mark;
+import dev.firth.store.Store;
+import dev.firth.store.StoreClock;
 import dev.firth.tables.ImportTables.State;
+import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Waves;
 import dev.firth.wire.BadRow;
-import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import java.util.UUID;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Removes what the records of a table's closed imports quote from their inputs, for an erasure. A
- * row that could not be parsed cannot be tested against a condition, so this spares none.
+ * One erasure's removal of what a table's closed imports quote from their inputs: failures, bad
+ * rows and paths. None of those can be tested against a condition, so all go.
+ *
+ * <p>It lists the objects themselves, and spares those of open imports and of other tables. So a
+ * damaged record neither hides one nor stops the erasure.
  */
 public final class Redaction {
   private static final String REMOVED = "(removed by an erasure)";
+  private static final String BAD_ROWS = "/bad-rows/";
 
-  private record Closed(Plan plan, UUID table) {}
+  /** Pages come before their plan, and a plan before its import opens, but never by so long. */
+  private static final long PLANNING_MS = 3_600_000;
 
   private final Loop loop;
   private final Storage storage;
+  private final StoreClock clock;
+  private final Records records;
+  private final InputPages pages;
+  private final Amendments amendments;
+  private final TableRef table;
+  private final Supplier<CompletableFuture<List<String>>> openImports;
+  private final List<String> failures = new ArrayList<>();
+  private final List<String> badRows = new ArrayList<>();
+  private final Set<String> sparedNonces = new HashSet<>();
+  private final Set<String> spentPages = new HashSet<>();
 
-  public Redaction(Loop loop, Storage storage) {
+  /** Plans with equal inputs share their pages, so one can be both spent and spared. */
+  private final Set<String> sparedPages = new HashSet<>();
+
+  /** {@code openImports} reads the table's head, and answers with their IDs. */
+  public Redaction(
+      Loop loop,
+      Storage storage,
+      TableRef table,
+      Supplier<CompletableFuture<List<String>>> openImports) {
     this.loop = loop;
     this.storage = storage;
+    this.clock = new StoreClock(loop, storage);
+    this.records = new Records(storage);
+    this.pages = new InputPages(loop, storage);
+    this.amendments = new Amendments(storage, pages);
+    this.table = table;
+    this.openImports = openImports;
   }
 
-  /** Deletes the notes of failures and the inputs' paths, and leaves only each bad row's line. */
-  public CompletableFuture<Void> run(TableRef table) {
-    return storage
-        .list(Records.OUTCOMES)
+  /** The plans are listed last, so they include the plan of each object that was found. */
+  public CompletableFuture<Void> run() {
+    return CompletableFuture.allOf(
+            find(Notes.NOTES, "", "/" + Notes.FAILED, failures),
+            find(Keys.records(table.uuid()), "", BAD_ROWS, badRows),
+            find(Keys.imported(table.uuid()), "", BAD_ROWS, badRows))
+        .thenCompose(_ -> storage.list(InputPages.INPUTS))
         .thenCompose(
-            all -> Waves.flatMap(all, Waves.RECORDS, listed -> closedInto(table, listed.key())))
-        .thenCompose(
-            closed -> Waves.each(closed, Waves.FILES, one -> redact(one.plan(), one.table())))
-        .thenCompose(_ -> new InputRedaction(loop, storage, table.name()).run())
+            stored -> judgePlans().thenCompose(_ -> Waves.each(stored, 1, this::eraseIfSpent)))
+        .thenCompose(_ -> storage.delete(unspared(failures)))
+        .thenCompose(_ -> Waves.each(unspared(badRows), 1, this::redact))
         .thenCompose(_ -> new FileRecords(loop, storage, table.uuid()).forgetNames());
+  }
+
+  private CompletableFuture<Void> find(
+      String prefix, String after, String part, List<String> into) {
+    return storage
+        .listPage(prefix, after)
+        .thenCompose(
+            page -> {
+              page.stream().map(Listed::key).filter(key -> key.contains(part)).forEach(into::add);
+              return page.size() < Store.PAGE
+                  ? Futures.done()
+                  : find(prefix, page.getLast().key(), part, into);
+            });
+  }
+
+  private List<String> unspared(List<String> keys) {
+    return keys.stream()
+        .filter(key -> Arrays.stream(key.split("/")).noneMatch(sparedNonces::contains))
+        .toList();
+  }
+
+  private CompletableFuture<Void> judgePlans() {
+    return Futures.both(
+        records.settledIds().thenApply(Set::copyOf),
+        storage.list(Records.PLANS),
+        (settled, plans) -> Waves.each(plans, Waves.FILES, listed -> judge(listed, settled)));
+  }
+
+  private CompletableFuture<Void> judge(Listed listed, Set<String> settled) {
+    String id = listed.key().substring(Records.PLANS.length());
+    return onDamage(
+        records
+            .plan(id)
+            .thenCompose(
+                plan ->
+                    isSpent(plan, listed, settled.contains(id))
+                        .thenCompose(spent -> spent ? spend(plan) : spare(plan))),
+        Futures::done);
+  }
+
+  /** Without an outcome, the head's silence counts only once the import must have been opened. */
+  private CompletableFuture<Boolean> isSpent(Plan plan, Listed listed, boolean settled) {
+    if (!plan.request().tableName().equals(table.name())) {
+      return completedFuture(false);
+    } else if (settled) {
+      return completedFuture(true);
+    }
+    return Futures.both(
+        records.hasParts(plan),
+        clock.hasAged(listed, PLANNING_MS),
+        (worked, aged) ->
+            worked || aged
+                ? openImports.get().thenApply(open -> !open.contains(plan.id()))
+                : completedFuture(false));
+  }
+
+  private CompletableFuture<Void> spare(Plan plan) {
+    sparedNonces.add(plan.nonce());
+    return notePages(plan, sparedPages);
   }
 
   /**
    * An import that was aborted before it made the table had reserved its name with another UUID.
    */
-  private CompletableFuture<List<Closed>> closedInto(TableRef table, String outcomeKey) {
-    String id = outcomeKey.substring(Records.OUTCOMES.length());
-    return storage
-        .get(outcomeKey)
+  private CompletableFuture<Void> spend(Plan plan) {
+    return notePages(plan, spentPages)
+        .thenCompose(_ -> records.outcome(plan.id()))
         .thenCompose(
-            found -> {
-              Mark mark =
-                  found
-                      .map(blob -> Versioned.parse(outcomeKey, blob, Outcome.class).mark())
-                      .orElse(null);
-              if (mark != null && mark.table().equals(table.uuid())) {
-                return ifInto(table.name(), id, mark);
-              }
-              // A damaged plan that is not known to be this table's must not stop its erasures.
-              return mark != null && mark.state() == State.ABORTED
-                  ? ifInto(table.name(), id, mark)
-                      .exceptionallyCompose(
-                          error ->
-                              Futures.cause(error) instanceof DamagedException
-                                  ? completedFuture(List.of())
-                                  : failedFuture(error))
-                  : completedFuture(List.of());
-            });
+            outcome ->
+                outcome
+                    .map(Outcome::mark)
+                    .filter(
+                        mark -> mark.state() == State.ABORTED && !mark.table().equals(table.uuid()))
+                    .map(
+                        mark -> find(BadRowLists.folder(plan, mark.table()), "", BAD_ROWS, badRows))
+                    .orElseGet(Futures::done));
   }
 
-  private CompletableFuture<List<Closed>> ifInto(TableName name, String id, Mark mark) {
-    String key = Records.PLANS + id;
-    return storage
-        .get(key)
-        .thenApply(
-            found ->
-                Versioned.parse(
-                    key, found.orElseThrow(() -> DamagedException.missing(key)), Plan.class))
-        .thenApply(
-            plan ->
-                plan.request().tableName().equals(name)
-                    ? List.of(new Closed(plan, mark.table()))
-                    : List.of());
+  private CompletableFuture<Void> notePages(Plan plan, Set<String> names) {
+    add(plan.inputs(), names);
+    return amendments.read(plan).thenAccept(amendment -> add(amendment.inputs(), names));
   }
 
-  private CompletableFuture<Void> redact(Plan plan, UUID table) {
-    return new Notes(loop, storage)
-        .deleteFailures(plan)
-        .thenCompose(_ -> storage.list(BadRowLists.folder(plan, table)))
-        .thenCompose(lists -> Waves.each(lists, 1, list -> redact(list.key())));
+  private static void add(@Nullable PinnedInputs inputs, Set<String> names) {
+    if (inputs != null) {
+      inputs.allPages().forEach(page -> names.add(page.digest()));
+    }
+  }
+
+  private CompletableFuture<Void> eraseIfSpent(Listed page) {
+    String name = page.key().substring(InputPages.INPUTS.length());
+    if (sparedPages.contains(name)) {
+      return Futures.done();
+    }
+    return (spentPages.contains(name) ? completedFuture(true) : clock.hasAged(page, PLANNING_MS))
+        .thenCompose(due -> due ? pages.erase(name) : Futures.done());
   }
 
   private CompletableFuture<Void> redact(String key) {
-    return storage
-        .get(key)
+    return onDamage(
+        storage
+            .get(key)
+            .thenCompose(found -> found.isEmpty() ? Futures.done() : redact(key, found.get())),
+        () -> storage.delete(List.of(key)));
+  }
+
+  private CompletableFuture<Void> redact(String key, Blob list) {
+    return loop.background(() -> withoutText(key, list))
         .thenCompose(
-            found ->
-                found.isEmpty()
-                    ? Futures.done()
-                    : loop.background(() -> withoutText(key, found.get()))
-                        .thenCompose(
-                            bytes ->
-                                Arrays.equals(bytes, found.get().bytes())
-                                    ? Futures.done()
-                                    : storage.touch(key, bytes)));
+            bytes ->
+                Arrays.equals(bytes, list.bytes()) ? Futures.done() : storage.touch(key, bytes));
   }
 
   private static byte[] withoutText(String key, Blob list) {
@@ -122,5 +205,12 @@ public final class Redaction {
             .map(row -> new BadRow(REMOVED, row.line(), REMOVED, ""))
             .toList();
     return Checksums.add(Json.write(new BadRowLists.Stored(Versioned.FORMAT, rows)));
+  }
+
+  private static CompletableFuture<Void> onDamage(
+      CompletableFuture<Void> work, Supplier<CompletableFuture<Void>> instead) {
+    return work.exceptionallyCompose(
+        error ->
+            Futures.cause(error) instanceof DamagedException ? instead.get() : failedFuture(error));
   }
 }

@@ -2,10 +2,10 @@ package dev.firth.imports;
 
 import static dev.firth.imports.Jobs.json;
 import static dev.firth.imports.Jobs.refused;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.firth.store.Storage;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.List;
@@ -96,14 +96,18 @@ class ActivityTest {
   void anErasureTakesTheFailuresOfImportsThatNeverMadeItsTable() {
     node.ask("PUT night/parts/1/failure", Map.of("message", "'Quay Street' is not a number"));
     node.ask("POST night/abort");
-    Redaction redaction = new Redaction(jobs.loop, new Storage(jobs.loop, jobs.store));
-    UUID later = new UUID(1, 1);
 
-    jobs.loop.await(redaction.run(new TableRef(later, TableName.parse("another.table"))));
+    erase("another.table");
     assertThat(shown("error").toString()).contains("Quay Street");
 
-    jobs.loop.await(redaction.run(new TableRef(later, TableName.parse(shown("table").asText()))));
+    erase(shown("table").asText());
     assertThat(shown("error").isNull()).isTrue();
+  }
+
+  private void erase(String table) {
+    TableRef later = new TableRef(new UUID(1, 1), TableName.parse(table));
+    jobs.loop.await(
+        new Redaction(jobs.loop, node.storage, later, () -> completedFuture(List.of())).run());
   }
 
   private JsonNode shown(String field) {

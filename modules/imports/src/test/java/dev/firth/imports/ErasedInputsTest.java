@@ -3,17 +3,21 @@ package dev.firth.imports;
 import static dev.firth.imports.Jobs.json;
 import static dev.firth.imports.Jobs.refused;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.store.Storage;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An erasure takes the paths of a table's input files, and the table still knows those files. */
@@ -31,10 +35,7 @@ class ErasedInputsTest {
   @Test
   void noObjectKeepsAPath() {
     jobs.prepare("done", SECRET, "mon");
-    node.ask(
-        "PUT done/parts/0/bad-rows",
-        json(
-            "{'attempt': '0123456789abcdef', 'rows': [{'file': '/secret', 'line': 1, 'reason': '', 'text': ''}]}"));
+    setARowAside("done");
     node.ask("POST done/commit");
     node.ask("PUT given-up", json("{'table': 'fleet.history', 'parts': 1, 'inputs': ['/secret']}"));
     node.ask("POST given-up/amend", json("{'inputs': ['/secret-mended']}"));
@@ -50,6 +51,33 @@ class ErasedInputsTest {
 
     assertThat(holders()).isEmpty();
     refused(() -> node.ask("GET done/inputs"), "An erasure has removed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/outcomes/done, true",
+    "/outcomes/done, false",
+    "/plans/done, true",
+    "/plans/done, false",
+    "/bad-rows/.*, false",
+    "/_loaded/.*json, false",
+    "/inputs/.*, false"
+  })
+  void aDamagedRecordNeitherStopsItNorHidesAValue(String pattern, boolean lost) {
+    jobs.prepare("done", SECRET, "mon");
+    setARowAside("done");
+    node.ask("POST done/commit");
+    jobs.loop.advance(3_700_000);
+    String key = jobs.keys(".*" + pattern).getFirst();
+    byte[] whole = jobs.store.get(key).join().orElseThrow().bytes();
+    jobs.store.delete(List.of(key)).join();
+    if (!lost) {
+      jobs.store.put(key, Unpooled.wrappedBuffer(whole, 0, Math.max(30, whole.length - 30))).join();
+    }
+
+    erase();
+
+    assertThat(holders()).isEmpty();
   }
 
   @Test
@@ -76,11 +104,15 @@ class ErasedInputsTest {
   void anOpenImportAndOneThatIsBeingPlannedKeepTheirInputs() {
     jobs.load("first", SECRET, "mon");
     String append = "'table': 'fleet.history', 'parts': 1, 'append': true, ";
-    node.ask("PUT open", json("{" + append + SECRET + "}"));
+    jobs.prepare("open", "'append': true, " + SECRET, "tue");
+    setARowAside("open");
     JsonNode page = node.ask("POST fleet.history/input-pages", json("{'inputs': ['/new']}"));
 
-    erase();
+    erase("open");
 
+    assertThat(holders())
+        .anyMatch(key -> key.contains("/bad-rows/"))
+        .anyMatch(key -> key.contains("/failed-"));
     assertThat(node.ask("POST open/parts/0/attempts").path("input").asText()).contains("secret");
     node.ask("PUT planned", json("{" + append + "'input_pages': [" + page.get("page") + "]}"));
     assertThat(node.ask("POST planned/parts/0/attempts").path("input").asText()).isEqualTo("/new");
@@ -115,12 +147,21 @@ class ErasedInputsTest {
     assertThat(node.ask("POST fleet.history/loaded-files", copy).path("loaded")).hasToString("[0]");
   }
 
-  private void erase() {
+  private void erase(String... open) {
     jobs.loop.advance(5_000);
     UUID table = UUID.fromString(node.table("GET").at("/metadata/table-uuid").asText());
+    TableRef ref = new TableRef(table, TableName.parse("fleet.history"));
+    Storage storage = new Storage(jobs.loop, jobs.store);
     jobs.loop.await(
-        new Redaction(jobs.loop, new Storage(jobs.loop, jobs.store))
-            .run(new TableRef(table, TableName.parse("fleet.history"))));
+        new Redaction(jobs.loop, storage, ref, () -> completedFuture(List.of(open))).run());
+  }
+
+  private void setARowAside(String id) {
+    String row = "{'file': '/secret', 'line': 1, 'reason': 'secret', 'text': 'secret'}";
+    node.ask(
+        "PUT " + id + "/parts/0/bad-rows",
+        json("{'attempt': '0123456789abcdef', 'rows': [" + row + "]}"));
+    node.ask("PUT " + id + "/parts/0/failure", json("{'message': 'secret is no number'}"));
   }
 
   private List<String> holders() {

@@ -17,6 +17,7 @@ import dev.firth.upkeep.Erasures;
 import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Shows erasures the objects of the cluster and of imports that hold rows. */
@@ -44,7 +45,8 @@ record OtherRowCopies(Loop loop, Storage storage, Membership nodes, Peers peers)
   }
 
   @Override
-  public CompletableFuture<Void> redactImports(TableRef table) {
-    return new Redaction(loop, storage).run(table);
+  public CompletableFuture<Void> redactImports(
+      TableRef table, Supplier<CompletableFuture<List<String>>> openImports) {
+    return new Redaction(loop, storage, table, openImports).run();
   }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Runs the erasures of the tables that this node tends, and serves the calls about any table's. */
 public final class Erasures {
@@ -33,7 +34,8 @@ public final class Erasures {
     void sweepLogs();
 
     /** Removes the text of inputs from the records of a table's closed imports. */
-    CompletableFuture<Void> redactImports(TableRef table);
+    CompletableFuture<Void> redactImports(
+        TableRef table, Supplier<CompletableFuture<List<String>>> openImports);
   }
 
   private record Running(Set<String> ids, Gate rewriting) {}

@@ -211,7 +211,8 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   public void sweepLogs() {}
 
   @Override
-  public CompletableFuture<Void> redactImports(TableRef table) {
+  public CompletableFuture<Void> redactImports(
+      TableRef table, Supplier<CompletableFuture<List<String>>> openImports) {
     return Futures.done();
   }
 

@@ -194,7 +194,10 @@ public final class FileRecords {
                         .toList()));
   }
 
-  /** Widens the bounds of all runs, which are paths. Each record still gives the same answers. */
+  /**
+   * Widens the bounds of all runs, which are paths. Each record still gives the same answers. A
+   * corrupt one gives none, and is deleted.
+   */
   public CompletableFuture<Void> forgetNames() {
     return Waves.flatMap(List.of(folder, oldFolder), Waves.RECORDS, storage::list)
         .thenApply(
@@ -214,7 +217,12 @@ public final class FileRecords {
                             record ->
                                 record.with(record.runs().stream().map(Run::withoutNames).toList()))
                         .thenCompose(
-                            record -> storage.touch(key, Checksums.add(Json.write(record)))));
+                            record -> storage.touch(key, Checksums.add(Json.write(record)))))
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof DamagedException
+                    ? storage.delete(List.of(key))
+                    : CompletableFuture.failedFuture(error));
   }
 
   private String rebuiltKey(Imported head) {
