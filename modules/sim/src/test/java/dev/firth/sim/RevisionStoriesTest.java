@@ -10,6 +10,7 @@ import dev.firth.runtime.api.ApiRequest;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.load.Api;
 import dev.firth.sim.load.Stream;
+import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.Ticks;
@@ -32,9 +33,6 @@ import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A table's definition changes while its owners are idle, paused, cut off or dying. */
 final class RevisionStoriesTest {
@@ -154,18 +152,19 @@ final class RevisionStoriesTest {
     story.end();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "An owner takes a share only under its very revision, which changes during each try",
-      withExceptions = AssertionFailedError.class)
-  void writesAreTakenInTimeAmidRenamesOfAnotherColumn() {
-    Story story = new Story(1, 16);
-    List<Stream> streams = IntStream.range(0, 16).mapToObj(story::stream).toList();
+  @Stories
+  void writesAreTakenInTimeAmidRenamesOfAnotherColumn(long seed) {
+    Story story = new Story(seed, 16);
+    List<Stream> streams =
+        IntStream.range(0, 16).mapToObj(bucket -> story.stream(bucket).checkedByNode()).toList();
+    List<Stream> gateway =
+        IntStream.range(0, 16).mapToObj(bucket -> story.stream(bucket).checkedByNode()).toList();
     streams.forEach(story::write);
     story.rig.store().setLatency(180, 200);
     renameAnUnusedColumnFor(story, 3_000);
 
-    List<Write> writes = streams.stream().map(story::send).toList();
+    List<Write> writes = new ArrayList<>(WholeWrite.send(gateway, "whole"));
+    streams.forEach(stream -> writes.add(story.send(stream)));
     renameAnUnusedColumnFor(story, Timeouts.HANDOFF_MS);
     long late = writes.stream().filter(write -> !write.acknowledged()).count();
     story.until(() -> writes.stream().allMatch(Write::acknowledged));

@@ -15,6 +15,7 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.Basis;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,9 @@ import org.junit.jupiter.api.Test;
 
 /** The node that changes a table stops between its swap and telling the owners. */
 class UnansweredChangeStoriesTest {
+  private static final List<String> PATH =
+      List.of("v1", "namespaces", Story.TABLE.namespace(), "tables", Story.TABLE.name());
+
   @Test
   void noOwnerTakesRowsForADefinitionThatReadersSeeReplaced() {
     assertThat(
@@ -36,6 +40,35 @@ class UnansweredChangeStoriesTest {
   void noOwnerTakesRowsForADefinitionThatAnotherHasAcknowledgedTheEndOf() {
     assertThat(LongStream.range(0, 6).mapToObj(UnansweredChangeStoriesTest::writeNewThenOld))
         .noneMatch(Answer.Ack.class::isInstance);
+  }
+
+  @Stories
+  void acknowledgementsThatWaitForTheOtherOwnersKeepTheirOrder(long seed) {
+    Story story = new Story(seed, 16);
+    List<Answer> answers = writeUnderAnUnannouncedRevision(story);
+    story.until(() -> answers.size() == 3);
+
+    assertThat(answers).map(answer -> ((Answer.Ack) answer).offset()).isSorted();
+  }
+
+  /** Sends three writes, and gives the list that their answers will join. */
+  private static List<Answer> writeUnderAnUnannouncedRevision(Story story) {
+    IntStream.range(0, 16).forEach(bucket -> story.write(story.stream(bucket)));
+    story.world.run(4_000);
+    story.stopReaders();
+    Host committer = story.committer();
+    int bucket = bucketBesides(story, List.of(committer));
+    story.faults.delay(request -> request.key().endsWith("revision"), 9_000, 9_000, 9_000);
+    changeAndStop(story, committer);
+    List<Answer> answers = new ArrayList<>();
+    for (String id : List.of("a", "b", "c")) {
+      Share old = OneTry.share(story, id, bucket, Place.ALONE);
+      Basis changed = new Basis(old.basis().revision() + 1, 0, Basis.Claim.NEW);
+      OneTry.send(story.owner(bucket), old.on(changed), answers::add);
+      story.world.run(400);
+    }
+    assertThat(answers).isEmpty();
+    return answers;
   }
 
   private static Answer writeNewThenOld(long seed) {
@@ -87,9 +120,7 @@ class UnansweredChangeStoriesTest {
     changeAndStop(story, committer);
     long pausedMs = story.world.nowMs();
     if (byCatalog) {
-      List<String> path =
-          List.of("v1", "namespaces", Story.TABLE.namespace(), "tables", Story.TABLE.name());
-      ApiRequest load = new ApiRequest("GET", path, Map.of(), Map.of(), new byte[0], Access.OPEN);
+      ApiRequest load = new ApiRequest("GET", PATH, Map.of(), Map.of(), new byte[0], Access.OPEN);
       CompletableFuture<ApiResponse> read =
           Futures.enter(other.loop(), () -> other.node().catalog().handle(load));
       story.until(read::isDone);

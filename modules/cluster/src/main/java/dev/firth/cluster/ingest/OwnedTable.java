@@ -85,8 +85,7 @@ public final class OwnedTable implements KnownTable.Owner {
 
   final MapOrder maps;
 
-  private final Announced announced;
-  private int announcedRevision;
+  final HeldAnswers answers;
   private CompletableFuture<Void> reloading = Futures.done();
 
   private boolean closed;
@@ -101,7 +100,7 @@ public final class OwnedTable implements KnownTable.Owner {
       Tickets tickets,
       Function<OwnedTable, Coordination> coordinators,
       Announced announced) {
-    this.announced = announced;
+    this.answers = new HeldAnswers(this, announced);
     this.maps = maps;
     this.tickets = tickets;
     this.context = context;
@@ -196,6 +195,7 @@ public final class OwnedTable implements KnownTable.Owner {
     flusher.close();
     reservations.close();
     settlement.close();
+    answers.close();
     whenClosed.complete(null);
   }
 
@@ -213,22 +213,6 @@ public final class OwnedTable implements KnownTable.Owner {
   boolean takes(Basis basis) {
     return basis.claim() == Basis.Claim.NEW
         && (!basis.checked() || basis.revision() == known.revision());
-  }
-
-  /**
-   * What a share that it {@link #takes} must wait for, if anything. An acknowledgement shows the
-   * revision as a load does, and this node may have found that by itself, before other owners.
-   */
-  @Nullable CompletableFuture<Void> announcement(Basis basis) {
-    int revision = basis.revision();
-    if (revision <= announcedRevision) {
-      return null;
-    }
-    CompletableFuture<Void> told =
-        announced
-            .await(known.ref(), revision)
-            .thenRun(() -> announcedRevision = Math.max(announcedRevision, revision));
-    return told.isDone() ? null : told;
   }
 
   /** Puts a share in the log, and counts it as a debt. See {@link LogWriter#append}. */
@@ -262,7 +246,7 @@ public final class OwnedTable implements KnownTable.Owner {
 
   /** Completes once every entry that is logged or promised now has been confirmed or dropped. */
   public CompletableFuture<Void> settled() {
-    return settlement.settled();
+    return settlement.settled().thenCompose(_ -> answers.given());
   }
 
   /** The slots that an heir would need for the uncommitted rows, and for these slots too. */

@@ -82,8 +82,6 @@ final class ProposalReview {
     boolean current = table.takes(write.basis());
     if (known && !seen.isEmpty()) {
       known = isOver(table.durability(write.id()));
-    } else if (known && current) {
-      known = isOver(table.announcement(write.basis()));
     }
     return known
         ? new Promise.Finding(current ? Promise.State.READY : Promise.State.OUTDATED, seen)

@@ -53,7 +53,10 @@ record Message(List<Stream> streams, List<Write> shares, Schema firstSchema) {
 
   /** Its columns keep their meaning through every change, so its rows fit any later revision. */
   Basis basis() {
-    StreamLayout layout = streams.getFirst().table.layout();
+    return basisFor(streams.getFirst().table.layout());
+  }
+
+  static Basis basisFor(StreamLayout layout) {
     return new Basis(layout.revision(), layout.spec().specId(), Basis.Claim.NEW);
   }
 }

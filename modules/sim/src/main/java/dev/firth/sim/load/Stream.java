@@ -1,5 +1,6 @@
 package dev.firth.sim.load;
 
+import dev.firth.cluster.Writes;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
 import dev.firth.sim.check.Write;
@@ -14,6 +15,7 @@ import dev.firth.wire.Share;
 import dev.firth.wire.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.iceberg.Schema;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,8 @@ public final class Stream {
   private Consumer<StreamTable> lookedUp = this::describe;
   private @Nullable Write last;
   private boolean atHome = true;
+  private boolean checkedByNode;
+  private boolean pings;
   private long timeoutMs = TIMEOUT_MS;
 
   public Stream(Clients clients, StreamTable table, int bucket, boolean seeksOwner) {
@@ -97,10 +101,25 @@ public final class Stream {
     return this;
   }
 
+  /**
+   * Has the node that gets a write check it under the revision that it knows, as a server does if
+   * none of the write's own columns has changed.
+   */
+  public Stream checkedByNode() {
+    checkedByNode = true;
+    return this;
+  }
+
   /** Waits for every answer, as a Flight client does. */
   public Stream patient() {
     timeoutMs = 60_000;
     return this;
+  }
+
+  /** Waits for an answer until its node falls silent, as Firth's clients do. */
+  public Stream pinging() {
+    pings = true;
+    return patient();
   }
 
   /** Waits for an answer for as long as a node holds a write, as a client of HTTP does. */
@@ -246,7 +265,7 @@ public final class Stream {
   }
 
   private void submit(String to, Share share, Consumer<Answer> then) {
-    Futures.logFailure(
+    CompletableFuture<Answer> answer =
         clients
             .network()
             .submit(
@@ -254,9 +273,34 @@ public final class Stream {
                 to,
                 timeoutMs,
                 share,
-                (host, callback) -> host.node().writes().submit(share, callback))
-            .thenAccept(then),
-        "A client's write");
+                (host, callback) -> arrive(host.node().writes(), share, callback));
+    if (pings) {
+      ping(to, answer, world.nowMs());
+    }
+    Futures.logFailure(answer.thenAccept(then), "A client's write");
+  }
+
+  private void ping(String to, CompletableFuture<Answer> answer, long heardMs) {
+    if (world.nowMs() - heardMs >= Timeouts.SILENT_MS) {
+      answer.complete(new Answer.Refusal(ErrorCode.UNAVAILABLE, to + " is silent"));
+    } else if (!answer.isDone()) {
+      boolean heard =
+          clients.network().hosts().stream()
+              .anyMatch(host -> host.name().equals(to) && clients.network().answers(host));
+      long lastMs = heard ? world.nowMs() : heardMs;
+      world.after(Timeouts.REASSURE_MS, () -> ping(to, answer, lastMs));
+    }
+  }
+
+  private void arrive(Writes node, Share share, Consumer<Answer> callback) {
+    if (!checkedByNode) {
+      node.submit(share, callback);
+      return;
+    }
+    Futures.on(
+        node.table(table.ref().name()).thenApply(StreamTable::layout),
+        layout -> node.submit(share.on(Message.basisFor(layout)), callback),
+        error -> callback.accept(new Answer.Refusal(ErrorCode.UNAVAILABLE, error.toString())));
   }
 
   private void judge(Message message, Share share, long sending, Answer answer) {
