@@ -11,6 +11,7 @@ import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -65,6 +66,40 @@ final class BundlesInTimeStoriesTest {
     }
 
     assertAcknowledged(story, shares, 15_000);
+  }
+
+  /** Owners give up the reservations of a coordinator that seems gone, and its bundle aborts. */
+  @Test
+  void aBacklogGoesInOneBundleAfterAReservationWasLost() {
+    List<Long> bundles =
+        LongStream.range(0, 12)
+            .mapToObj(BundlesInTimeStoriesTest::bundlesAfterALostReservation)
+            .flatMap(Optional::stream)
+            .toList();
+
+    assertThat(bundles).isNotEmpty().containsOnly(1L);
+  }
+
+  /** Empty if the coordinator was suspected too late, or was taken over. */
+  private static Optional<Long> bundlesAfterALostReservation(long seed) {
+    Story story = new Story(seed, 16);
+    List<Stream> streams = IntStream.range(0, 16).mapToObj(story::stream).toList();
+    story.writeFor(streams, 4_000);
+    Host coordinator = story.owner(0);
+    streams.forEach(stream -> stream.patient().via(coordinator.name()));
+    assertAcknowledged(story, WholeWrite.send(streams, "before"), 2_000);
+    story.rig.running().forEach(h -> story.rig.network().stall(h.name(), coordinator.name(), 200));
+    List<Write> writes = new ArrayList<>();
+    for (int n = 0; n < 30; n++) {
+      writes.addAll(WholeWrite.send(streams, "whole:" + n));
+    }
+    story.world.run(150);
+    story.faults.pause(coordinator, 1_200 + 40 * seed);
+    story.until(() -> story.total("bundles_aborted") > 0 || writes.getLast().acknowledged());
+    long before = story.total("bundles");
+    story.until(() -> writes.stream().allMatch(Write::acknowledged));
+    return Optional.of(story.total("bundles") - before)
+        .filter(_ -> story.total("bundles_aborted") > 0 && story.total("takeovers") == 0);
   }
 
   /** It cannot learn that it has been replaced, and goes on answering its peers. */

@@ -10,6 +10,8 @@ import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Network;
 import dev.firth.sim.world.Request;
 import dev.firth.store.Marks;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Ask;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +52,25 @@ class CutStoriesTest {
     assertThat(story.count("a stream is told that it is out of order")).isZero();
     story.world.run(130_000);
     assertThat(story.rig.store().keysUnder("letters/")).isEmpty();
+    story.end();
+  }
+
+  @Stories
+  void aSenderWaitsForNoLetterToBeGrantedRoomThatTheOwnerHas(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0).patient();
+    story.write(stream);
+    Host other = another(story, story.owner(0));
+    cutBetween(story, story.owner(0).name(), other.name());
+    story.writeFor(stream.via(other.name()), 10_000);
+
+    long askedMs = story.world.nowMs();
+    Ask ask = new Ask(story.table.ref(), 0, 2, 200, 100, 0);
+    Answer answer =
+        story.await(then -> other.loop().execute(() -> other.node().writes().submit(ask, then)));
+
+    assertThat(answer).isEqualTo(new Answer.Grant(200, story.owner(0).name()));
+    assertThat(story.world.nowMs() - askedMs).isLessThan(50);
     story.end();
   }
 

@@ -62,6 +62,8 @@ final class Messages {
   enum Status {
     YES,
     NO,
+    /** As {@link #NO}, for a part that may fit with fewer writes. */
+    TOO_LARGE,
     /** The answer is not known yet. This only shows that the owner is there. */
     WAITING,
     /** The node is not that incarnation, or cannot serve. */

@@ -65,6 +65,10 @@ public final class Letterbox {
   /** The letters that have been read, and may still be listed. */
   private final Set<String> opened = new HashSet<>();
 
+  /** Completes once all the letters that are being read have been delivered. */
+  private CompletableFuture<Void> delivered = Futures.done();
+
+  private long readingBytes;
   private Optional<String> lastRing = Optional.empty();
   private long attentiveUntilMs = Long.MIN_VALUE;
   private boolean listing;
@@ -147,35 +151,44 @@ public final class Letterbox {
       Futures.logFailure(
           storage
               .listPage(folder(context.self().id()), "")
-              .thenCompose(this::open)
+              .thenAccept(this::open)
               .whenComplete((_, _) -> context.life().after(LIST_PAUSE_MS, this::collect)),
-          "Reading letters");
+          "Listing letters");
     }
   }
 
-  /** Reads the oldest letters, as many as fit in an eighth of the buffer. */
-  private CompletableFuture<Void> open(List<Listed> listed) {
+  /** Begins to read the oldest letters, as many as fit in an eighth of the buffer. */
+  private void open(List<Listed> listed) {
     opened.retainAll(listed.stream().map(Listed::key).collect(Collectors.toSet()));
     List<Listed> letters = new ArrayList<>();
-    long bytes = 0;
     for (Listed letter :
         listed.stream().sorted(Comparator.comparing(Listed::modifiedMs)).toList()) {
-      if (bytes < context.bufferBytes() / 8 && opened.add(letter.key())) {
+      if (readingBytes < context.bufferBytes() / 8 && opened.add(letter.key())) {
         letters.add(letter);
-        bytes += letter.size();
+        readingBytes += letter.size();
       }
     }
-    return Futures.map(letters, letter -> storage.getRange(letter.key(), 0, (int) letter.size()))
-        .thenAccept(
-            blobs -> {
-              List<String> keys = letters.stream().map(Listed::key).toList();
-              Futures.logFailure(storage.delete(keys), "Deleting letters");
-              for (int i = 0; i < keys.size() && !context.life().over(); i++) {
-                if (blobs.get(i).orElse(null) instanceof Blob blob) {
-                  deliver(keys.get(i), blob);
-                }
-              }
-            });
+    if (letters.isEmpty()) {
+      return;
+    }
+    CompletableFuture<List<Optional<Blob>>> read =
+        Futures.map(letters, letter -> storage.getRange(letter.key(), 0, (int) letter.size()));
+    CompletableFuture<Void> done =
+        delivered
+            .thenCompose(_ -> read)
+            .thenAccept(blobs -> deliver(letters.stream().map(Listed::key).toList(), blobs))
+            .whenComplete((_, _) -> letters.forEach(letter -> readingBytes -= letter.size()));
+    Futures.logFailure(done, "Reading letters");
+    delivered = done.exceptionally(_ -> null);
+  }
+
+  private void deliver(List<String> keys, List<Optional<Blob>> letters) {
+    Futures.logFailure(storage.delete(keys), "Deleting letters");
+    for (int i = 0; i < keys.size() && !context.life().over(); i++) {
+      if (letters.get(i).orElse(null) instanceof Blob letter) {
+        deliver(keys.get(i), letter);
+      }
+    }
   }
 
   private void deliver(String key, Blob letter) {

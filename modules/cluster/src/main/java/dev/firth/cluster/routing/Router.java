@@ -109,11 +109,10 @@ public final class Router {
 
   /** See {@link Writes#submit}. */
   public void submit(Request request, boolean mayForward, Consumer<Answer> sender) {
-    OwnedBucket local = ingest.accepting(request.table(), request.bucket());
     switch (request) {
-      case Ask ask when local != null -> local.ask(ask, sender);
-      case Ask ask -> passOn(ask, mayForward, sender);
+      case Ask ask -> ask(ask, mayForward, mayForward, sender);
       case Share share -> {
+        OwnedBucket local = ingest.accepting(share.table(), share.bucket());
         Consumer<Answer> callback =
             mayForward ? new Noting(this, share.table(), share.place().ticket(), sender) : sender;
         if (local != null && (memory.isEmpty() || route(share).isClear())) {
@@ -123,6 +122,11 @@ public final class Router {
         }
       }
     }
+  }
+
+  /** Asks the owner itself, for a bundle's part, which cannot wait there as a share does. */
+  public void askOwner(Ask ask, Consumer<Answer> callback) {
+    ask(ask, true, false, callback);
   }
 
   private void passOn(Share share, boolean mayForward, Consumer<Answer> callback) {
@@ -137,12 +141,18 @@ public final class Router {
   /**
    * What is granted will pass through here, so the sender asks for no more than there is room for.
    */
-  private void passOn(Ask ask, boolean mayForward, Consumer<Answer> callback) {
+  private void ask(Ask ask, boolean mayForward, boolean mayGrant, Consumer<Answer> callback) {
+    if (ingest.accepting(ask.table(), ask.bucket()) instanceof OwnedBucket local) {
+      local.ask(ask, callback);
+      return;
+    }
     Route route = route(ask);
     long room = memory.room(route.ownerUrl(), ask.table());
     // During a handoff an ask waits all the same, since the new owner will have room of its own.
     if (memory.isFull() || (room <= 0 && !route.stalled())) {
       refuseForMemory(callback);
+    } else if (mayGrant && route.maySkipAsk()) {
+      callback.accept(new Answer.Grant(ask.within(room).bytes(), route.ownerUrl()));
     } else {
       route.add(ask.within(room), memory.hold(route.ownerUrl(), ask, callback), mayForward);
     }
