@@ -4,9 +4,7 @@ import static dev.firth.sim.Story.FOREVER;
 
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.sim.world.Host;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,23 +55,8 @@ final class KnownMissesTest {
         new TimedWriters(
             story, IntStream.range(0, 40).mapToObj(n -> story.another("t" + n)).toList());
     story.world.run(4_000);
-    Map<Long, Integer> putsBySecond = new HashMap<>();
-    Runnable heal =
-        story
-            .rig
-            .store()
-            .intercept(
-                exchange -> {
-                  boolean refused =
-                      exchange.request().writes()
-                          && putsBySecond.merge(story.world.nowMs() / 1_000, 1, Integer::sum) > 47;
-                  if (refused) {
-                    exchange.failAfter(100);
-                  }
-                  return refused;
-                });
+    story.faults.throttlePuts(47, 40_000);
     story.world.run(40_000);
-    heal.run();
     writers.stop();
     return writers.longestLagMs > VISIBLE_MS && writers.longestWaitMs > ACKNOWLEDGED_MS;
   }

@@ -108,6 +108,10 @@ public final class Storage {
     return requests.lossy();
   }
 
+  public Throttling throttlingOfPuts() {
+    return requests.throttlingOfPuts();
+  }
+
   public Damage damage() {
     return damage;
   }

@@ -10,8 +10,11 @@ import dev.firth.sim.world.SimStore;
 import dev.firth.sim.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Single faults. Each lasts for a given time, or until {@link #heal}. */
@@ -144,6 +147,25 @@ public final class Faults {
             world.after(world.between(leastMs, mostMs), exchange::deliver);
           }
           return struck;
+        });
+  }
+
+  /** The store takes so many puts in each second, and throttles the rest. */
+  public void throttlePuts(int perSecond, long ms) {
+    Map<Long, Integer> bySecond = new HashMap<>();
+    refusePuts(() -> bySecond.merge(world.nowMs() / 1_000, 1, Integer::sum) > perSecond, ms);
+  }
+
+  /** The store throttles each put for which this says so. */
+  public void refusePuts(BooleanSupplier refuses, long ms) {
+    intercept(
+        ms,
+        exchange -> {
+          boolean refused = exchange.request().writes() && refuses.getAsBoolean();
+          if (refused) {
+            exchange.failAfter(100);
+          }
+          return refused;
         });
   }
 
