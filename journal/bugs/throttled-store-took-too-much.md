@@ -1,0 +1,29 @@
+# On a throttled store, nodes acknowledged more than they could commit (fixed in part)
+
+**Found by** the check of clients' records. Three nodes wrote to 40 tables on a store that takes 47 puts a second, and rows took 32 to 40 s to become visible. Writes must wait on such a store, but acknowledged rows should not.
+
+**Causes.**
+
+1. The limit on a node's outstanding commits went by its CPU, and never fell below 256 on an idle machine.
+2. Logs never wait for the [budget of requests](../decisions/budget-of-requests.md), and three logs of small segments alone wanted 40 puts a second.
+3. A commit that took 7 s was given to another node, 220 times in one run. Each began again with new puts.
+
+**Fix.** The budget now tells how hard the store has throttled since it was last calm. With any throttling, the limit on commits loses its burst, and grows from what has lately been paid. Once over a third of first puts are refused, it stays at about what one tick has paid, the log has one small put out at a time, and no committer is left for being slow.
+
+| Step, each with the log's limit | Slowest row of each run, in seconds |
+|---|---|
+| Before | 37, and 51 on full CPUs |
+| As many commits as the last 5 s paid | 20, 21, 24 on full CPUs |
+| Half of that, and less while commits are late | 7.6, 11.7 |
+| The same, only when over a third is refused | 18, 23, 24, 29 |
+| And committers stay | 16, 18 |
+| And no burst at any throttling | 9.4, 10.8 |
+
+The third row was the best, and we did not keep it. By our arithmetic, a store that refuses a few percent whatever it is sent would have held a node with many quiet tables to about six commits a second. The fourth row failed because all 40 tables were acknowledged in the first second, before the refusals passed a third.
+
+**What is left.** Rows that were acknowledged before the store slowed down are still late. In the simulation, a sudden fall to 70 puts a second gave 17 to 23 s at first, and under 7 s from half a minute on. At 47 a second, rows still took 24 to 35 s.
+A table whose writes keep coming keeps its turn, so others waited for as long as the throttling lasted. We read that from the code, and tried no fix: it would stop a busy table for quiet ones.
+
+**Cost:** on a store that throttles, a node takes about 2.5 s to treble the number of tables that it writes to.
+
+**Test:** `ThrottledStoreStoriesTest`. Without the fix, its rows took 28 to 33 s.
