@@ -163,6 +163,25 @@ final class CommitTest {
   }
 
   @Test
+  void aTableStartsAboveAllEarlierOnesEachTimeThatItsHeadIsGivenUp() {
+    TestCluster cluster = new TestCluster(1, 1);
+    long end = cluster.commit(0, cluster.create(1)).getFirst();
+    for (long generation : List.of(10_000L, 20_000L)) {
+      String head =
+          """
+          {"format": 5, "counter": %d, "nonce": "", "generation": %d, "imports": {},
+           "applied": {"count": 0, "latest": []}}"""
+              .formatted(generation * 10_000_000, generation);
+      cluster.store.putNow("catalog/tables/fleet/events", head.getBytes(UTF_8));
+      cluster.nodes.set(0, new TestNode(cluster, 0));
+
+      long origin = cluster.create(1).origin();
+      assertThat(origin).isGreaterThan(end + 10_000_000_000_000L);
+      end = origin;
+    }
+  }
+
+  @Test
   void theCollectorOfWriteIdsSeesNoRowsInATableThatWasJustMadeAgain() {
     TestCluster cluster = new TestCluster(1, 2);
     cluster.create(1);

@@ -226,7 +226,7 @@ final class Draft {
     if (table != null || generation != create.generation()) {
       throw Refusals.taken(name, table != null && table.reserved());
     }
-    long origin = dropped == null ? 0 : dropped.originOfSuccessor();
+    long origin = dropped == null ? Progress.originAfter(generation) : dropped.originOfSuccessor();
     table = new TableDraft(uploads, nowMs, name, metadata, reserved, origin);
     dropped = null;
     generation++;

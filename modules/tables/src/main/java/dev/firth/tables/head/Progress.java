@@ -69,6 +69,14 @@ public record Progress(
         : Math.ceilDiv(Collections.max(offsets) + ORIGIN_STEP / 2, ORIGIN_STEP) * ORIGIN_STEP;
   }
 
+  /**
+   * Where a table begins if all that is known of its predecessors is their number: 0 for a new
+   * name, or the operator's upper bound in a head that was given up.
+   */
+  public static long originAfter(long generation) {
+    return Math.multiplyExact(generation, ORIGIN_STEP);
+  }
+
   public int buckets() {
     return offsets.size();
   }
