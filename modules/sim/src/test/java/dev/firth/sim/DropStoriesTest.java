@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -142,13 +143,41 @@ final class DropStoriesTest {
 
   @Stories
   void anOwnerThatADamagedRecordNoLongerNamesAcknowledgesNothingAfterTheDrop(long seed) {
+    dropUnderAnOwner(seed, story -> story.faults.corrupt(Damages.bucketKey(story), FOREVER));
+  }
+
+  @Stories
+  void norDoesOneWhoseRecordIsLost(long seed) {
+    dropUnderAnOwner(seed, story -> story.rig.store().lose(Damages.bucketKey(story)));
+  }
+
+  @Stories
+  void aTableIsMadeAgainThoughARecordWasLostWhileNoNodeRan(long seed) {
+    for (boolean purge : List.of(false, true)) {
+      Story story = new Story(seed, 1);
+      story.until(story.write(story.stream(0))::visible);
+      String key = Damages.bucketKey(story);
+      Damages.drainAll(story);
+      story.rig.store().lose(key);
+      Damages.startAll(story);
+      Damages.assertStopped(story, key, "is missing");
+
+      drop(story, purge);
+      create(story);
+
+      story.world.run(15_000);
+      assertThat(Damages.damage(story)).isEmpty();
+    }
+  }
+
+  private static void dropUnderAnOwner(long seed, Consumer<Story> damage) {
     for (boolean purge : List.of(false, true)) {
       Story story = new Story(seed, 1);
       Stream stream = story.stream(0);
       story.write(stream);
       story.world.run(5_000);
       stream.via(story.owner(0).name());
-      story.faults.corrupt(Damages.bucketKey(story), FOREVER);
+      damage.accept(story);
       story.faults.hold(request -> Step.of(request) == Step.SEGMENT, 1_900);
       Write late = story.send(stream);
       story.world.run(50);

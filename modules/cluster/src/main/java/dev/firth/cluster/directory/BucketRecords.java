@@ -222,7 +222,7 @@ public final class BucketRecords {
             Records.FORMAT, LAST_EPOCH, context.loop().nonce(), null, true, IdSnapshot.EMPTY, 0);
     return context
         .storage()
-        .replaceDamaged(key(table, bucket), () -> find(table, bucket), Json.write(closed))
+        .replaceDamaged(key(table, bucket), () -> read(table, bucket), Json.write(closed))
         .thenCompose(_ -> find(table, bucket));
   }
 

@@ -91,11 +91,21 @@ public final class Closer {
     return Futures.each(
         IntStream.range(0, buckets).boxed().toList(),
         bucket ->
-            directory
-                .records()
-                .find(table, bucket)
+            find(table, bucket)
                 .thenCompose(read -> close(read, stopped))
                 .exceptionallyCompose(onDamage(() -> closeDamaged(table, bucket, stopped))));
+  }
+
+  /** Only its mark tells a lost record, whose owner must be stopped, from one that never was. */
+  private CompletableFuture<Read> find(TableRef table, int bucket) {
+    return directory
+        .records()
+        .find(table, bucket)
+        .thenCompose(
+            read ->
+                read.etag() == null
+                    ? directory.records().readMarked(table, bucket, 0)
+                    : completedFuture(read));
   }
 
   /** Any member may be the owner that the record named. One that joins later sees the drop. */
