@@ -2,6 +2,8 @@ package dev.firth.store;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,21 @@ public final class StoreClock {
   /** In this time, a monotonic clock drifts by far less than the resolution. */
   private static final long READING_LIFE_MS = 600_000;
 
+  /** What is known of one object's age, in times of the monotonic clock. */
+  private static final class Age {
+    final long seenMs;
+
+    /** The latest that any reading has made of its put, so that a step ahead cannot age it. */
+    long putByMs = Long.MIN_VALUE;
+
+    long keepUntilMs;
+
+    Age(long seenMs) {
+      this.seenMs = seenMs;
+    }
+  }
+
+  private final Map<Listed, Age> ages = new HashMap<>();
   private final Loop loop;
   private final Storage storage;
   private @Nullable ClockReading last;
@@ -30,14 +47,21 @@ public final class StoreClock {
    * this is what a deleter asks. Most calls make no request.
    */
   public CompletableFuture<Boolean> hasAged(Listed object, long ageMs) {
+    Age age = ages.computeIfAbsent(object, _ -> new Age(loop.nowMs()));
+    age.keepUntilMs = loop.nowMs() + Math.max(ageMs, READING_LIFE_MS);
     ClockReading known = last;
-    CompletableFuture<Long> reached =
-        known == null || loop.nowMs() - known.answeredMs() > READING_LIFE_MS
-            ? read()
-            : CompletableFuture.completedFuture(
-                known.storeMs() + loop.nowMs() - known.answeredMs());
-    return reached.thenApply(
-        storeMs -> storeMs - object.modifiedMs() - ClockReading.RESOLUTION_MS >= ageMs);
+    if (known != null && loop.nowMs() - known.answeredMs() <= READING_LIFE_MS) {
+      long heldMs = known.storeMs() - object.modifiedMs() - ClockReading.RESOLUTION_MS;
+      age.putByMs = Math.clamp(known.answeredMs() - heldMs, age.putByMs, age.seenMs);
+      if (loop.nowMs() - age.putByMs < ageMs) {
+        return CompletableFuture.completedFuture(false);
+      }
+      // The clock may have been set back between a reading and a later put.
+      if (known.sentMs() >= age.seenMs || loop.nowMs() - age.seenMs >= ageMs) {
+        return CompletableFuture.completedFuture(true);
+      }
+    }
+    return read().thenCompose(_ -> hasAged(object, ageMs));
   }
 
   /** A time that the store's clock has reached. */
@@ -52,6 +76,7 @@ public final class StoreClock {
             .thenApply(
                 taken -> {
                   last = taken;
+                  ages.values().removeIf(age -> age.keepUntilMs < taken.sentMs());
                   return taken.storeMs();
                 })
             .whenComplete((_, _) -> reading = null),

@@ -117,9 +117,8 @@ final class Sweep {
             .collect(Collectors.toSet());
     unused.removeIf(object -> used.contains(Sidecars.stemOf(object.key())));
     List<String> due = new ArrayList<>();
-    return Waves.each(
+    return Futures.each(
             unused,
-            1,
             object ->
                 context
                     .clock()
