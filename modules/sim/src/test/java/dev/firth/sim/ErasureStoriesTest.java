@@ -102,6 +102,17 @@ class ErasureStoriesTest {
     assertErasureEndsWithin(120_000);
   }
 
+  @Test
+  void aLetterToADeadNodeThatIsDatedAheadHoldsNoErasureUp() {
+    begin(1);
+    story.rig.checks().storeClockIsWrong(Story.DAY_MS);
+    story.rig.store().plant("letters/dead/sender.0000000000000000", new byte[8]);
+    story.rig.store().setStamps(ms -> ms - Story.DAY_MS);
+    story.rig.running().forEach(host -> host.setWallError(-Story.DAY_MS));
+
+    assertErasureEndsWithin(300_000);
+  }
+
   @Stories
   void fillersAheadOfAnIdleLogHoldNoErasureUp(long seed) {
     begin(seed);

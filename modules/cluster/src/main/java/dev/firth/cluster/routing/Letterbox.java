@@ -74,6 +74,9 @@ public final class Letterbox {
   private boolean listing;
   private long sent;
 
+  /** What the last sweep listed. That is old by the next one, even if it is dated ahead. */
+  private Set<Listed> lastSwept = Set.of();
+
   /** The receiver is given each frame, with the incarnation that sent it. */
   Letterbox(Context context, Membership owners, BiConsumer<String, ByteBuffer> receiver) {
     this.context = context;
@@ -205,12 +208,15 @@ public final class Letterbox {
     return storage
         .list(PREFIX)
         .thenCompose(
-            all ->
-                storage.delete(
-                    all.stream()
-                        .filter(object -> object.modifiedMs() < loop.wallMs() - SWEEP_MS)
-                        .map(Listed::key)
-                        .toList()));
+            all -> {
+              List<String> old = all.stream().filter(this::isOld).map(Listed::key).toList();
+              lastSwept = Set.copyOf(all);
+              return storage.delete(old);
+            });
+  }
+
+  private boolean isOld(Listed object) {
+    return lastSwept.contains(object) || object.modifiedMs() < loop.wallMs() - SWEEP_MS;
   }
 
   /** Lists the letters to all nodes, without the bells. */
