@@ -67,8 +67,11 @@ record Erasure(
   /**
    * The head's counter and the store's time just after the earlier versions had expired. A restore
    * moves the time on.
+   *
+   * @param aheadMs the time of the table's newest object then, if that was later, or else 0
    */
-  record Expired(long counter, long storeMs) {}
+  record Expired(
+      long counter, long storeMs, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long aheadMs) {}
 
   /** A state, with what the states before it have found. */
   record Stage(State state, @Nullable Cut cut, @Nullable Clean clean, @Nullable Expired expired) {

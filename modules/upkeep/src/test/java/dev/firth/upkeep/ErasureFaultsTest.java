@@ -148,6 +148,22 @@ class ErasureFaultsTest {
   }
 
   @Test
+  void aLeftoverFileIsStillFoundAfterTheStoresClockIsSetBack() throws IOException {
+    node.storeClockAheadMs = 30 * 86_400_000L;
+    DataFile leftover = engine.upload("leftover", 3);
+    node.storeClockAheadMs = 0;
+
+    call(node, "PUT", "e", ROBOT_1);
+
+    assertThat(obstacles()).contains(leftover.location());
+    DataFile later = engine.upload("later", 3);
+    call(node, "PUT", "e", "{'force': true}");
+    awaitState(node, "e", "erased");
+    assertThat(node.store.get(keyOf(leftover)).join()).isEmpty();
+    assertThat(node.store.get(keyOf(later)).join()).isPresent();
+  }
+
+  @Test
   void aLeftoverFileIsStillFoundAfterARestore() throws IOException {
     DataFile leftover = engine.upload("leftover", 3);
     call(node, "PUT", "e", ROBOT_1);
