@@ -93,6 +93,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A version held part of a write](bugs/version-holds-part-of-a-write.md). *Its fix, rounds under a sequencer, is superseded by [bundles](decisions/bundles.md).*
 - [HTTP writes of several keys got 503 during a doubling or a move](bugs/waiting-shares-did-not-follow-their-bucket.md)
 - [The window for writes of several keys took slow rounds for a slow link](bugs/window-closed-by-slow-rounds.md). *Rounds are superseded by [bundles](decisions/bundles.md).*
+- [Writes of several keys took over 15 s when no node could reach another](bugs/waits-across-a-cut.md)
 
 ## Write IDs and retries
 
@@ -167,6 +168,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [`written` failed for as long as two nodes were cut from each other](bugs/written-failed-in-a-cut.md)
 - [An owner that had been taken over acknowledged a write for a dropped table](bugs/stalled-owner-acknowledged-for-a-dropped-table.md)
 - [An owner that had been taken over denied its successor's write](bugs/stalled-owner-denied-a-write.md)
+- [One node too many gave way](bugs/one-stutterer-too-many.md)
 
 ## Flow control and memory
 
@@ -214,6 +216,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Requests' headers ran a node out of memory](bugs/headers-out-of-heap.md)
 - [The limits of caches and connections summed to more than the heap](bugs/limits-summed-past-the-heap.md)
 - [One protobuf message of 1 MB ended a node, and its retry the next](bugs/protobuf-message-out-of-heap.md)
+- [On a throttled store, nodes acknowledged more than they could commit (fixed in part)](bugs/throttled-store-took-too-much.md)
 
 ## Placement and scale
 
@@ -352,6 +355,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Any tag let a rollback by time take too old a version](bugs/rollback-past-a-tag.md)
 - [A stream from a time in thinned history gets earlier rows (open)](bugs/stream-from-a-thinned-time.md)
 - [Spark and Polars missed streamed rows that held NaN](bugs/streamed-nan-rows-were-missed.md)
+- [A DELETE of over six minutes failed on a streaming table](bugs/long-statements-lost-their-version.md)
+- [Two overwrites send the same requests as deletes (open)](bugs/overwrites-that-look-like-deletes.md)
 
 ## Compaction, garbage and erasure
 
@@ -405,6 +410,9 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [An erasure ended while a malformed rescued row still had the values](bugs/erasure-missed-rescued-rows.md)
 - [After an erasure, Kafka's search by time was far too early](bugs/search-by-time-after-an-erasure.md)
 - [A start by time was refused though its rows were kept](bugs/start-by-time-after-erasure.md)
+- [An erased value stayed in the paths of imported files](bugs/erased-value-in-an-inputs-path.md)
+- [An import's damaged outcome stalled every erasure, and a lost one hid its bad rows](bugs/erasure-and-damaged-imports.md)
+- [An erasure took other rows from followers](bugs/erasure-gave-up-offsets.md)
 
 ## The object store
 
@@ -510,6 +518,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A damaged node that had been given up blocked every erasure](bugs/given-up-node-blocked-erasures.md)
 - [A reader could see a version whose loss would go unnoticed](bugs/served-before-its-mark.md)
 - [A namespace whose record was `{}` read as dropped](bugs/empty-namespace-record.md)
+- [A corrupt list of an expired version stopped collection and erasures](bugs/corrupt-list-stopped-collection.md)
 
 ## Imports
 
@@ -650,6 +659,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Leads on imports that needed no change, or allow none](bugs/import-leads.md)
 - [`--new-files` skipped a file whose import had been rolled back](bugs/import-rolled-back-files.md)
 - [With `"check_pages": false`, false statistics hid rows](bugs/import-unchecked-pages.md)
+- [An import that committed during a search for orphans lost its files](bugs/import-commit-during-orphan-search.md)
 
 ## Clients and ways to write
 
@@ -666,6 +676,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Compression and protobuf](decisions/compression-and-protobuf.md)
 - [Cheaper writes from Python](decisions/python-writes-by-column.md)
 - [Protobuf goes straight to rows](decisions/protobuf-straight-to-rows.md)
+- [Why each term of the promises cannot be ruled out](decisions/why-the-terms-are-terms.md)
 
 **Bugs**
 
@@ -737,6 +748,13 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Many reads of a part's bad rows exhausted a node's heap](bugs/reads-of-bad-rows.md)
 - [A lost segment was not named if it held up a verdict](bugs/segment-behind-a-verdict-was-not-named.md)
 - [Sparse writes to a wide table kept other tables waiting](bugs/sparse-writes-to-wide-tables.md)
+- [The Python client changed two odd cells, and a spool could not read a binned frame](bugs/odd-cells-and-binned-frames.md)
+- [IDs of releases up to 0.3.0 are checked less strictly (open)](bugs/old-ids-are-checked-less-strictly.md)
+- [A consumer's pattern overflowed the coordinator's stack](bugs/pattern-overflowed-the-stack.md)
+- [A write refused a year that followers print](bugs/printed-far-year-refused.md)
+- [A write was told to retry under another ID than its own](bugs/retry-named-a-quoted-id.md)
+- [`firth status` cut lists in silence](bugs/status-command-cut-lists.md)
+- [Rows left the log before their version had a mark](bugs/unmarked-version-left-the-log.md)
 
 ## Followers and Kafka
 
@@ -804,6 +822,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Lookups of unknown topics took every connection to the store](bugs/kafka-lookups-fill-the-pool.md)
 - [Produces that repeated a partition exhausted the heap](bugs/kafka-repeated-partitions.md)
 - [A request that repeats one topic's name hangs an I/O thread](bugs/kafka-repeated-topic-name.md)
+- [A Kafka client that cannot reach one node waits for the whole cut](bugs/kafka-client-cut-from-one-node.md)
+- [librdkafka sent to partitions that a restore had removed](bugs/librdkafka-kept-removed-partitions.md)
 
 ## Commands, operations and security
 
@@ -923,3 +943,6 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [`fleet-gateways` fills one machine](runs/fleet-gateways-fills-the-machine.md)
 - [Leads on upkeep, engines and erasure](runs/leads-on-upkeep.md)
 - [Second review of the tests that changed for 0.5.0](runs/second-review-of-changed-tests.md)
+- [The reproductions on imports, and a worker's rate](runs/imports-before-0.5.md)
+- [The last leads on rows, requests and tokens](runs/leads-on-rows-and-guards.md)
+- [New seeds and the time limits, after the changes to bundles](runs/seeds-and-limits-after-turns.md)
