@@ -6,6 +6,7 @@ import static dev.firth.sim.Story.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.cluster.Member;
 import dev.firth.cluster.log.Segment;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
@@ -21,6 +22,7 @@ import dev.firth.wire.Answer;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Ways in which logs and handoffs have lost or doubled rows elsewhere. */
@@ -98,7 +100,9 @@ class HandoffStoriesTest {
       story.faults.hold(at(heirs.get(slow), Step.READ_LOG), 20_000);
       story.faults.crash(old, FOREVER);
       story.world.run(4_500);
-      assertThat(story.owner(0)).isNotSameAs(old);
+      // If the slow heir got the bucket and has given way since, it has no owner until a write.
+      assertThat(Optional.ofNullable(story.bucketRecord(0).owner()).map(Member::name))
+          .isNotEqualTo(Optional.of(old.name()));
       story.end();
     }
   }

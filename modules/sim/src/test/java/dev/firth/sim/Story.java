@@ -136,8 +136,12 @@ final class Story {
   }
 
   Host owner(int bucket) {
+    return host(bucketRecord(bucket).owner().name());
+  }
+
+  BucketRecord bucketRecord(int bucket) {
     byte[] record = rig.store().peek("buckets/" + table.ref().uuid() + "/" + bucket);
-    return host(Json.read(record, BucketRecord.class).owner().name());
+    return Json.read(record, BucketRecord.class);
   }
 
   /** The ID of the incarnation that owns a bucket. */
