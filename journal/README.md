@@ -261,6 +261,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A version that was no cut](bugs/version-is-not-a-cut.md)
 - [A node on a suspended machine did not know that it had paused](bugs/suspended-machine-answered-from-the-past.md)
 - [A short suspension during a network cut spoiled versions](bugs/suspended-machine-spoiled-cuts.md)
+- [An erasure left files after the store's clock went back](bugs/erasure-after-the-stores-clock-went-back.md)
+- [A step of the store's clock cut the grace period short](bugs/store-clock-cut-grace.md)
 
 ## Changing and dropping tables
 
@@ -519,6 +521,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A reader could see a version whose loss would go unnoticed](bugs/served-before-its-mark.md)
 - [A namespace whose record was `{}` read as dropped](bugs/empty-namespace-record.md)
 - [A corrupt list of an expired version stopped collection and erasures](bugs/corrupt-list-stopped-collection.md)
+- [A table whose bucket record was lost could not be dropped](bugs/lost-bucket-record-refused-its-drop.md)
+- [A consumer skipped rows after a head was given up](bugs/offsets-after-a-given-up-head.md)
 
 ## Imports
 
@@ -755,6 +759,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A write was told to retry under another ID than its own](bugs/retry-named-a-quoted-id.md)
 - [`firth status` cut lists in silence](bugs/status-command-cut-lists.md)
 - [Rows left the log before their version had a mark](bugs/unmarked-version-left-the-log.md)
+- [A letter to a dead node held erasures up after the store's clock went back](bugs/letter-dated-ahead.md)
 
 ## Followers and Kafka
 

@@ -13,4 +13,4 @@
 
 **Cost.** Across a cut, a follower gets rows when queries do, or up to a few seconds later. Each waiting read of a quiet bucket keeps letters going.
 
-**Tests.** `FollowStoriesTest.aNodeThatIsCutFromTheOwnerTellsTheLatestOffset`, which was expected to fail before, and `itAlsoTellsThatABucketIsQuietAndGivesItsNextRows`.
+**Tests.** `FollowStoriesTest.aNodeThatIsCutFromTheOwnerTellsTheLatestOffset`, which was expected to fail before, and `itAlsoTellsThatABucketIsQuietAndGivesItsNextRows`. The manual says that followers get rows before queries do, so `itGivesThemBeforeQueriesSeeThem` is expected to fail.

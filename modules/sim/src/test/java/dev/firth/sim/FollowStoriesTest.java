@@ -22,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Where a follower's rows come from, and what an owner may not tell it. */
 class FollowStoriesTest {
@@ -212,6 +214,25 @@ class FollowStoriesTest {
     readAll(asked, start);
     assertThat(last.visible()).as("rows come from the owner again").isFalse();
     story.end();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Rows do not go by letter, which could outlast their erasure",
+      withExceptions = AssertionFailedError.class)
+  void itGivesThemBeforeQueriesSeeThem() {
+    Stream stream = begin(1, 1);
+    Host asked = other();
+    Host owner = story.owner(0);
+    story.faults.cut(asked.name(), owner.name(), FOREVER);
+    story.until(read(asked, end(), 0)::isDone);
+
+    story.faults.hold(request -> Step.of(request) == Step.DATA, 4_000);
+    long start = end();
+    Write write = story.write(stream.via(owner.name()));
+    readAll(asked, start);
+
+    assertThat(write.visible()).isFalse();
   }
 
   /** Leaves one committed write in the first bucket. */

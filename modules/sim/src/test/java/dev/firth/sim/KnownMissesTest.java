@@ -3,6 +3,9 @@ package dev.firth.sim;
 import static dev.firth.sim.Story.FOREVER;
 
 import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.sim.check.Write;
+import dev.firth.sim.load.Stream;
+import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
 import java.util.List;
 import java.util.Set;
@@ -46,6 +49,33 @@ final class KnownMissesTest {
       withExceptions = KnownMiss.class)
   void aLimitIsKeptThoughTheStoreAllowsTooFewPuts() {
     KnownMiss.assertNoneIn(10, KnownMissesTest::missesBothOnAThrottledStore);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A bundle needs all its owners at once, and the next fails before a takeover ends",
+      withExceptions = KnownMiss.class)
+  void writesOfSeveralKeysAreTakenInTimeThoughOwnersArePausedInTurn() {
+    KnownMiss.assertNoneIn(SEEDS, KnownMissesTest::missesWithOwnersPausedInTurn);
+  }
+
+  /** Six of eight nodes are paused, 2.5 s apart. */
+  private static boolean missesWithOwnersPausedInTurn(long seed) {
+    Story story = new Story(seed, 32);
+    IntStream.range(3, 8).forEach(n -> story.until(story.rig.start("node-" + n)::started));
+    story.rig.store().setLatency(150, 200);
+    List<Stream> streams = IntStream.range(0, 32).mapToObj(n -> story.stream(n).pinging()).toList();
+    story.writeFor(streams, 6_000);
+    story.world.run(2_000);
+    List<Host> hosts = story.rig.running();
+    IntStream.range(0, 6)
+        .forEach(
+            n -> story.world.after(2_500L * n, () -> story.faults.pause(hosts.get(n), FOREVER)));
+
+    Write write = WholeWrite.send(streams, "whole").getFirst();
+    long sentMs = story.world.nowMs();
+    story.until(write::acknowledged);
+    return story.world.nowMs() - sentMs > ACKNOWLEDGED_MS;
   }
 
   /** For 40 s, forty busy tables share 47 puts a second. */

@@ -56,7 +56,9 @@ record RemoteOwner(Peers peers, Owners owners, Detours detours, Member member) i
                 .thenCompose(owner -> answer(context.loop(), owner, operation, call));
           };
       context.peers().serve(operation, handler);
-      owners.serveLetters(operation, handler);
+      if (!operation.equals(FETCH)) {
+        owners.serveLetters(operation, handler);
+      }
     }
   }
 
