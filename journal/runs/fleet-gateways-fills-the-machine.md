@@ -34,7 +34,7 @@ With each stream at 70%, or 1,050 MB/s, three runs of deef971b on another such V
 
 ## `fleet-kill`
 
-It took turns with those runs, and **broke the 15 s three times of three.** None of the runs counts, as the nodes waited longer for a core than they ran. This VM was short of the 1,500 MB/s even before the kill, at 1,294 to 1,454. No release was run beside it, so that does not show whether the VM or the code is slower.
+It took turns with those runs, and **broke the 15 s three times of three.** None of the runs counts, as the nodes waited longer for a core than they ran. This VM was short of the 1,500 MB/s even before the kill, at 1,294 to 1,454. No release was run beside it, so that does not show whether the VM or the code is slower. [Later runs](fleet-kill-beside-0.4.md) took turns with 0.4.0.
 
 | MB/s | Longest wait | Longest with no answer from a bucket | Rows visible | Cores: nodes, clients, machine |
 |---|---|---|---|---|
