@@ -14,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeSet;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.conf.PlainParquetConfiguration;
@@ -100,8 +102,6 @@ class DirectRowsTest {
           optional int64 v; | v int
           optional double v; | v float
           optional int64 v; optional int32 more; | v long
-          optional int64 far (TIMESTAMP(MICROS,true)); | far timestamptz
-          optional int32 far (DATE); | far date
           optional group v (MAP) { repeated group key_value { required boolean key; optional int32 value; } } | v map<boolean, int>
           optional group v (MAP) { repeated group key_value { optional int64 key; optional int32 value; } } | v map<long, int>
           """)
@@ -112,6 +112,24 @@ class DirectRowsTest {
       assertThat(read(file, columns, true))
           .isEqualTo(read(file, columns, false))
           .anyMatch(outcome -> !(outcome instanceof ByteBuffer));
+    }
+  }
+
+  @Test
+  void farYearsFitAndGiveTheSameBytes() throws IOException {
+    Map<String, String> columnsByFields =
+        Map.of(
+            "optional int64 far (TIMESTAMP(MICROS,true));", "far timestamptz",
+            "optional int32 far (DATE);", "far date");
+    for (String fields : new TreeSet<>(columnsByFields.keySet())) {
+      for (int form = 0; form < 4; form++) {
+        ParquetSample file = write(fields, 200, form);
+        String columns = columnsByFields.get(fields);
+
+        assertThat(read(file, columns, true))
+            .isEqualTo(read(file, columns, false))
+            .allMatch(ByteBuffer.class::isInstance);
+      }
     }
   }
 
