@@ -12,7 +12,7 @@ Other work filled the machine, at a load of 100 to 180 on 32 cores. So it ran ab
 
 No write was lost, doubled, reordered or committed in part. Seed -9861 now draws other events and passes, so its old miss is still unexplained.
 
-**Seed 7002207 is not fixed, and has no story.** One node loses the store, but still answers calls. Just then the committer gives it a new table's bucket 13, which it never adopts.
+**Seed 7002207 was [fixed only later](../bugs/spare-without-the-store.md).** One node loses the store, but still answers calls. Just then the committer gives it a new table's bucket 13, which it never adopts.
 Its heirs hand on its other buckets within 3 s, and bucket 13 only after 8.6 s. Until then the committer keeps asking that node, and reads no log.
 By reading: any answer stops the clocks in `Stragglers` that lead to the heirs and to the log, even one that speaks for none of the buckets. Counting such an answer as silence is the fix to try. Keeping only the heirs' clock running was tried, and changed nothing.
 

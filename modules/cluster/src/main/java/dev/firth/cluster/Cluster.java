@@ -368,7 +368,8 @@ public final class Cluster implements Writes, Owners {
 
   @Override
   public CompletableFuture<Ends> ends(TableRef table, List<Integer> buckets, long cutMs) {
-    return current.ends.find(table, buckets, cutMs);
+    // An answer would keep the committer waiting here for buckets that only heirs can hand on.
+    return inService().thenCompose(_ -> current.ends.find(table, buckets, cutMs));
   }
 
   @Override

@@ -132,6 +132,24 @@ class TimeLimitStoriesTest {
     assertWithin(VISIBLE_MS, 5, seed -> longestLagMsWhenPutsFailAfterLosses(seed, 3));
   }
 
+  @Test
+  void rowsAreVisibleInTimeThoughANodeLosesTheStoreDuringATablesFirstWrites() {
+    assertWithin(VISIBLE_MS, 120, TimeLimitStoriesTest::longestLagMsOfFirstWrites);
+  }
+
+  /** With ten nodes, most are spares, and the committer is seldom an heir of the one cut off. */
+  private static long longestLagMsOfFirstWrites(long seed) {
+    Story story = new Story(seed, 16);
+    IntStream.range(3, 10).forEach(n -> story.rig.start("node-" + n));
+    story.world.run(story.world.between(5_000, 6_800));
+    Host cut = story.world.pick(story.rig.running());
+    TimedWriters writers = new TimedWriters(story, story.world.pick(List.of(1, 3, 8)));
+    story.world.run(story.world.between(0, 2_000));
+    story.faults.cutFromStore(request -> request.from() == cut, seed % 2 == 0, FOREVER);
+    story.world.run(12_000);
+    return writers.stop().longestLagMs;
+  }
+
   /** Six of eight nodes are paused for good, each the committer if that is still running. */
   private static long longestLagMsWhenCommittersArePaused(long seed, long apartMs) {
     Story story = new Story(seed, 16);
