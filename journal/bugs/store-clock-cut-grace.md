@@ -16,4 +16,4 @@
 
 **Test:** `StoreClockTest`. Three of its four cases with a step failed before.
 
-**Not covered.** A node that has no reading from before a step ahead, or that first sees an older object after its next reading, takes the step for time that has passed.
+**Not covered.** A node that has no reading from before a step ahead, or that first sees an older object after its next reading, takes the step for time that has passed. A case of `StoreClockTest` shows that, and is expected to fail.

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ages of objects on a store whose clock is stepped. */
 class StoreClockTest {
@@ -50,6 +51,17 @@ class StoreClockTest {
     assertThat(loop.await(Futures.map(objects, one -> clock.hasAged(one, AGE_MS))))
         .containsOnly(true);
     assertThat(puts).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new node takes a step ahead for time that has passed",
+      withExceptions = AssertionError.class)
+  void aStepAheadBeforeANodesFirstReadingAgesNothing() {
+    Listed object = put("a");
+    errorMs = DAY_MS;
+
+    assertThat(hasAged(object)).isFalse();
   }
 
   private void assertAgesFromNow(Listed object) {
