@@ -169,6 +169,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [An owner that had been taken over acknowledged a write for a dropped table](bugs/stalled-owner-acknowledged-for-a-dropped-table.md)
 - [An owner that had been taken over denied its successor's write](bugs/stalled-owner-denied-a-write.md)
 - [One node too many gave way](bugs/one-stutterer-too-many.md)
+- [Writes of several keys wait for as long as owners keep failing (open)](bugs/bundles-amid-failures-in-turn.md)
+- [A node that lost the store held up a new table for over 10 s](bugs/spare-without-the-store.md)
 
 ## Flow control and memory
 
@@ -523,6 +525,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A corrupt list of an expired version stopped collection and erasures](bugs/corrupt-list-stopped-collection.md)
 - [A table whose bucket record was lost could not be dropped](bugs/lost-bucket-record-refused-its-drop.md)
 - [A consumer skipped rows after a head was given up](bugs/offsets-after-a-given-up-head.md)
+- [A corrupt record of a restore stops every node with a Kafka port (open)](bugs/corrupt-restore-record.md)
 
 ## Imports
 
@@ -951,3 +954,4 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [The reproductions on imports, and a worker's rate](runs/imports-before-0.5.md)
 - [The last leads on rows, requests and tokens](runs/leads-on-rows-and-guards.md)
 - [New seeds and the time limits, after the changes to bundles](runs/seeds-and-limits-after-turns.md)
+- [`fleet-kill` in turn with 0.4.0](runs/fleet-kill-beside-0.4.md)
