@@ -12,7 +12,9 @@ import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Request;
 import dev.firth.sim.world.SimStore;
+import dev.firth.store.Marks;
 import dev.firth.tables.head.Head;
 import dev.firth.tables.head.Keys;
 import java.util.List;
@@ -122,6 +124,10 @@ final class Damages {
 
   static Head.History history(Story story) {
     return Json.read(store(story).peek(HEAD), Head.class).table().history();
+  }
+
+  static boolean raisesTheMark(Request request) {
+    return request.writes() && request.key().equals(Marks.PREFIX + HEAD);
   }
 
   static String bucketKey(Story story) {

@@ -8,6 +8,7 @@ import static dev.firth.sim.Damages.bucketKey;
 import static dev.firth.sim.Damages.damage;
 import static dev.firth.sim.Damages.drainAll;
 import static dev.firth.sim.Damages.endWith;
+import static dev.firth.sim.Damages.raisesTheMark;
 import static dev.firth.sim.Damages.startAll;
 import static dev.firth.sim.Damages.store;
 import static dev.firth.sim.Story.FOREVER;
@@ -21,7 +22,6 @@ import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
-import dev.firth.sim.world.Request;
 import dev.firth.store.Marks;
 import dev.firth.tables.Owners;
 import java.util.List;
@@ -50,7 +50,7 @@ class MarkStoriesTest {
     story.stopReaders();
     story.world.run(3_000);
     Runnable goBack = store(story).backUp(HEAD);
-    story.faults.hold(MarkStoriesTest::raisesTheMark, FOREVER);
+    story.faults.hold(Damages::raisesTheMark, FOREVER);
     story.until(story.write(story.stream(0))::visible);
     List<Long> offsets = story.head().table().progress().offsets();
     story.world.run(A_WHILE_MS);
@@ -70,7 +70,7 @@ class MarkStoriesTest {
   void aDrainedNodeKeepsItsLogUntilTheMarkIsRaised(long seed) {
     Story story = new Story(seed, 1, 600_000);
     story.stopReaders();
-    story.faults.hold(MarkStoriesTest::raisesTheMark, FOREVER);
+    story.faults.hold(Damages::raisesTheMark, FOREVER);
     story.write(story.stream(0));
     String drained = story.incarnation(0);
 
@@ -106,7 +106,7 @@ class MarkStoriesTest {
     Story story = new Story(seed, 1, 600_000);
     Stream other = Damages.besideOnOneNode(story);
     story.stopReaders();
-    story.faults.hold(MarkStoriesTest::raisesTheMark, FOREVER);
+    story.faults.hold(Damages::raisesTheMark, FOREVER);
     Write unmarked = story.write(story.stream(0));
     String kept = Damages.lastSegmentWith(story, unmarked);
     String later = Damages.lastSegmentWith(story, story.write(other));
@@ -116,10 +116,6 @@ class MarkStoriesTest {
     assertThat(store(story).keysUnder("logs/")).contains(kept).doesNotContain(later);
     story.faults.heal();
     story.until(() -> store(story).peek(kept) == null);
-  }
-
-  private static boolean raisesTheMark(Request request) {
-    return request.writes() && request.key().equals(Marks.PREFIX + HEAD);
   }
 
   @Stories

@@ -115,7 +115,8 @@ public final class Checkpointer {
   }
 
   /**
-   * A table goes on keeping slots until it needs none that the replay start may have passed.
+   * A table goes on keeping slots until it needs none that the replay start may have passed. That
+   * holds after its last bucket has left, too: its rows may still wait for their mark.
    *
    * @param overdue see {@link Ingest#overdueSlots}, as of when the IDs were taken. If an entry has
    *     been confirmed since, its slot is still the only place that has its ID.
@@ -163,9 +164,6 @@ public final class Checkpointer {
             ids -> {
               // Every section below the slot is durable by now, and so has reached its flusher.
               Map<TableRef, List<Long>> kept = toKeep(overdue);
-              Set<TableRef> owned =
-                  buckets.stream().map(b -> b.table().known().ref()).collect(toSet());
-              kept.keySet().removeIf(ref -> !owned.contains(ref) && !overdue.containsKey(ref));
               aboutToKeep = kept;
               return context
                   .loop()
