@@ -57,6 +57,7 @@ def test_frames_and_tables_keep_their_order(
     assert cluster.read(table, 0).sort_by("_offset")["n"].to_pylist() == list(range(8))
 
 
+@pytest.mark.xfail(strict=True, reason="The client answers it by itself")
 def test_a_write_of_no_rows_is_refused_under_a_used_id_and_uses_none(
     client: firth.Client, table: str
 ) -> None:

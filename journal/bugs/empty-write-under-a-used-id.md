@@ -11,19 +11,26 @@ Using the ID up was not built: programs that send an empty batch under the ID of
 
 **Test:** `ReusedIdsTest.aWriteOfNoRowsIsRefusedUnderAUsedIdAndUsesNone`, which fails without the fix.
 
-## The clients
+## The clients (open)
 
-Both still acknowledged such a write by themselves, against the manual.
+Both acknowledge such a write by themselves. Also, a Flight stream's later rows under the same ID can pass an empty batch, which is then refused.
 
-**Fix.** Under an ID that the caller gave, they now send it as typed JSON without lines, in its place among the other writes. Java's protocol has no acknowledgement without rows, so the node answers `not_found` for a new ID, and the client takes that for success. An ID that the client made is never used, so those writes still cost nothing.
+**A fix was made and taken out.** The clients sent the write as typed JSON without lines, in its place among the others, and the node held the stream until it had judged the ID. We put its cost at one put, and missed that those puts add up.
+The test of that fix ran a poller that wrote 50 times a second under `poller:N`, with nine polls in ten empty, on a store that answers in 50 to 200 ms.
 
-| Option | Verdict |
+| | Writes with rows that failed after 120 s, of 150 |
+|---|---|
+| 0.4.0 | None, and the longest wait was 1.4 s |
+| Python, with the fix | 105 |
+| Java, with the fix | 149 |
+
+Java probably fared worse because each write named the empty share as the one that it follows, and no owner ever accepts that share.
+The old fault loses no row, so we put the old code back.
+
+| Other option | Verdict |
 |---|---|
 | Ask over HTTP, within `write` | An idle robot's call would block through an outage |
 | Ask over HTTP, in the background | The next rows under that ID could land first, and the empty write would be refused |
+| Hold only later writes under the same ID, and keep empty shares out of Java's chain | Not tried. It looks right. |
 
-That second race was already in the first fix, where a Flight stream's later batches did not wait for the empty one. They do now.
-
-**Cost:** later writes of the stream wait one put for an empty write that has its own ID.
-
-**Tests,** which all fail without the fix: `ReusedIdsTest.soIsOneOfTheJavaClient`, `test_a_write_of_no_rows_is_refused_under_a_used_id_and_uses_none` and `BackpressureTest.anEmptyBatchIsJudgedBeforeTheRowsThatFollowItUnderItsId`.
+**Tests.** `BackpressureTest.rowsDoNotWaitForEmptyBatchesUnderOtherIds` guards against the stall. These are expected to fail: `ReusedIdsTest.soIsOneOfTheJavaClient`, `test_a_write_of_no_rows_is_refused_under_a_used_id_and_uses_none` and `BackpressureTest.anEmptyBatchIsJudgedBeforeTheRowsThatFollowItUnderItsId`.

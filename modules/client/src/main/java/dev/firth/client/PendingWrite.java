@@ -169,12 +169,6 @@ final class PendingWrite implements Write.Listener, Source {
 
   @Override
   public void refused(Write write, Answer.Refusal refusal) {
-    if (refusal.code() == ErrorCode.NOT_FOUND && typed != null && typed.isEmpty()) {
-      // No write has its ID, which is all that a write without rows needs.
-      outbox.ended(write, null);
-      result.complete(new WriteResult(id, List.of()));
-      return;
-    }
     if (refusal.code() == ErrorCode.STALE_TABLE) {
       table.markGone();
     } else if (refusal.code() == ErrorCode.CONFLICT) {

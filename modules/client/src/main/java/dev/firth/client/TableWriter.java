@@ -85,10 +85,7 @@ public final class TableWriter {
   }
 
   public CompletableFuture<WriteResult> write(Rows rows) {
-    String id = ids.next(table, rows.bucket(), rows.layout().buckets());
-    return rows.parts().isEmpty()
-        ? CompletableFuture.completedFuture(new WriteResult(id, List.of()))
-        : write(id, rows);
+    return write(ids.next(table, rows.bucket(), rows.layout().buckets()), rows);
   }
 
   public CompletableFuture<WriteResult> write(String id, Iterable<?> rows) {
@@ -231,7 +228,7 @@ public final class TableWriter {
     Frames.checkIdOfWrite(id);
     requireOwn(rows);
     if (rows.parts().isEmpty()) {
-      return submit(id, new TypedRows(table, api, List.of()));
+      return CompletableFuture.completedFuture(new WriteResult(id, List.of()));
     }
     return new PendingWrite(table, api, outbox, id, rows).submit();
   }

@@ -29,10 +29,6 @@ final class TypedRows {
     Rows.checkSize(lines.length);
   }
 
-  boolean isEmpty() {
-    return rowCount == 0;
-  }
-
   /** Only the node will know the rows' buckets, so they are sent as spread. */
   Payload payload(String id, TableLayout layout) {
     return new Payload(
@@ -40,8 +36,7 @@ final class TypedRows {
         Payload.SPREAD,
         TypedJson.SCHEMA_ID,
         Basis.NONE,
-        // A frame cannot state none, and the node counts the lines itself.
-        Math.max(1, rowCount),
+        rowCount,
         ByteBuffer.wrap(lines));
   }
 

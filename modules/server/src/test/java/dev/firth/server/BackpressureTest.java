@@ -54,6 +54,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node's HTTP and Flight ports, before an owner whose answers the test gives by hand. */
 @Timeout(60)
@@ -177,16 +178,36 @@ class BackpressureTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Later batches do not wait for an empty one",
+      withExceptions = AssertionError.class)
   void anEmptyBatchIsJudgedBeforeTheRowsThatFollowItUnderItsId() throws Exception {
     try (FlightWriter writer = new FlightWriter(port + 1, null, null, "a.t", "robot")) {
       writer.send("r:1");
       writer.send("r:1", "r");
 
       Arrival question = arrivals.take();
-      assertThat(arrivals.poll(300, MILLISECONDS)).isNull();
+      assertThat(arrivals.poll(30_000, MILLISECONDS)).isNull();
       Answer unused = new Answer.Refusal(ErrorCode.STALE_REVISION, "The ID is new");
       loop.execute(() -> question.callback().accept(unused));
       answerNext(Share.class, ack(false));
+
+      assertThat(writer.read().get("parts")).isEmpty();
+      assertThat(writer.read().get("parts")).hasSize(1);
+    }
+  }
+
+  @Test
+  void rowsDoNotWaitForEmptyBatchesUnderOtherIds() throws Exception {
+    try (FlightWriter writer = new FlightWriter(port + 1, null, null, "a.t", "robot")) {
+      writer.send("r:1");
+      writer.send("r:2", "r");
+
+      Answer unused = new Answer.Refusal(ErrorCode.STALE_REVISION, "The ID is new");
+      for (Arrival arrival : List.of(arrivals.take(), arrivals.take())) {
+        Answer answer = ((Share) arrival.request()).id().equals("r:1") ? unused : ack(false);
+        loop.execute(() -> arrival.callback().accept(answer));
+      }
 
       assertThat(writer.read().get("parts")).isEmpty();
       assertThat(writer.read().get("parts")).hasSize(1);

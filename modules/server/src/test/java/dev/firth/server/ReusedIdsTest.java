@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that only resemble the one that has used their ID. */
 @Timeout(120)
@@ -131,12 +132,12 @@ class ReusedIdsTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void soIsOneOfTheJavaClient(int node) {
-    try (FirthClient client = cluster.client(node, null)) {
+  @Test
+  @ExpectedToFail(value = "The client answers it by itself", withExceptions = AssertionError.class)
+  void soIsOneOfTheJavaClient() {
+    try (FirthClient client = cluster.client(0, null)) {
       TableWriter table = client.table("a.t");
-      String id = "java:" + node;
+      String id = "java:0";
 
       var empty = table.write(id, List.of());
       assertThat(table.write(id, List.of(Map.of("robot", "r"))).join().duplicateRows()).isZero();

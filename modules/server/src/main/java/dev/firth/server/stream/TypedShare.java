@@ -1,6 +1,5 @@
 package dev.firth.server.stream;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.rows.JsonRows;
@@ -77,8 +76,7 @@ final class TypedShare {
     return intake
         .convert(
             share.table().name(), sent.bytes(), () -> sent.convert(target, mayAddColumns), thread)
-        .thenCompose(
-            write -> write.isEmpty() ? refuseEmpty(target) : completedFuture(inPlaceOfShare(write)))
+        .thenApply(this::inPlaceOfShare)
         .exceptionallyCompose(error -> convertAgain(target, error));
   }
 
@@ -99,21 +97,10 @@ final class TypedShare {
                 fresh.revision() > tried.revision() ? convert(fresh, true) : failedFuture(error));
   }
 
-  /** An ack needs rows, so a share without any gets a refusal that says whether its ID is used. */
-  private CompletableFuture<CheckedShare> refuseEmpty(Target target) {
-    charge.raiseTo(sent.bytes());
-    return intake
-        .firstTries()
-        .answerEmpty(sent.id(), target, thread)
-        .thenCompose(
-            receipt ->
-                failedFuture(
-                    receipt.error() == null
-                        ? Write.unused(share.id())
-                        : receipt.error().toException()));
-  }
-
   private CheckedShare inPlaceOfShare(Write write) {
+    if (write.isEmpty()) {
+      throw new FirthException(ErrorCode.INVALID, "A share needs at least one row");
+    }
     charge.raiseTo(write.bytes());
     Share rows = write.spreadShare(share.bucket(), share.place());
     return new CheckedShare(
