@@ -15,7 +15,7 @@ A page is named by its digest, so plans can share one. It stays while an unsettl
 | **Keep hashes beside them, and delete the pages** | Chosen |
 
 **Cost.** An erasure reads every import's plan once. Afterwards, `GET /api/imports/ID/inputs` answers 404, and a repeated `firth import` asks the table whether it has had the files. Dated folders no longer spare reading the runs from before the erasure.
-By reading, two races remain in an erasure's last second. A plan that is stored just then with the very inputs of a closed import can lose them, and fails. An import that commits just then can copy a run's two old bounds into the next record, where they stay until the next erasure.
+The fix left two races, with [a new plan](erasure-took-an-open-imports-inputs.md) and with [a commit](commit-kept-erased-paths.md).
 
 **The rest of that run's list** was read again. [Malformed rescued rows](erasure-missed-rescued-rows.md) were fixed earlier. The condition's hash, an upload that a paused process finishes late, `--replace` from unchanged files and a drop without a purge are unchanged, and are limits in the manual.
 

@@ -120,8 +120,8 @@ final class InputPages {
                     : failedFuture(error));
   }
 
-  /** Keeps only what a rollback needs to tell which files the table has had. */
-  CompletableFuture<Void> erase(String name) {
+  /** Stores what a rollback needs of a page that an erasure is about to delete. */
+  CompletableFuture<Void> keepHashes(String name) {
     return storage
         .get(INPUTS + name)
         .thenCompose(found -> loop.background(() -> found.map(Blob::bytes).filter(isPage(name))))
@@ -130,8 +130,11 @@ final class InputPages {
                 sound.isEmpty()
                     ? Futures.done()
                     : loop.background(() -> erased(sound.get()))
-                        .thenCompose(bytes -> storage.put(ERASED + name, bytes)))
-        .thenCompose(_ -> storage.delete(List.of(INPUTS + name)));
+                        .thenCompose(bytes -> storage.put(ERASED + name, bytes)));
+  }
+
+  CompletableFuture<Void> delete(List<String> names) {
+    return storage.delete(names.stream().map(name -> INPUTS + name).toList());
   }
 
   private static byte[] erased(byte[] page) throws IOException {

@@ -52,6 +52,8 @@ public final class Redaction {
   private final Supplier<CompletableFuture<List<String>>> openImports;
   private final List<String> failures = new ArrayList<>();
   private final List<String> badRows = new ArrayList<>();
+  private final List<String> hashedPages = new ArrayList<>();
+  private final Set<String> judgedPlans = new HashSet<>();
   private final Set<String> sparedNonces = new HashSet<>();
   private final Set<String> spentPages = new HashSet<>();
 
@@ -81,11 +83,19 @@ public final class Redaction {
             find(Keys.records(table.uuid()), "", BAD_ROWS, badRows),
             find(Keys.imported(table.uuid()), "", BAD_ROWS, badRows))
         .thenCompose(_ -> storage.list(InputPages.INPUTS))
-        .thenCompose(
-            stored -> judgePlans().thenCompose(_ -> Waves.each(stored, 1, this::eraseIfSpent)))
+        .thenCompose(this::erasePages)
         .thenCompose(_ -> storage.delete(unspared(failures)))
         .thenCompose(_ -> Waves.each(unspared(badRows), 1, this::redact))
-        .thenCompose(_ -> new FileRecords(loop, storage, table.uuid()).forgetNames());
+        .thenCompose(_ -> new FileRecords(loop, storage, table.uuid(), true).forgetNames());
+  }
+
+  /** Hashing takes long, and a plan that is made meanwhile may share a page. */
+  private CompletableFuture<Void> erasePages(List<Listed> stored) {
+    return judgePlans()
+        .thenCompose(_ -> Waves.each(stored, 1, this::hashIfSpent))
+        .thenCompose(_ -> judgePlans())
+        .thenRun(() -> hashedPages.removeAll(sparedPages))
+        .thenCompose(_ -> pages.delete(hashedPages));
   }
 
   private CompletableFuture<Void> find(
@@ -116,6 +126,9 @@ public final class Redaction {
 
   private CompletableFuture<Void> judge(Listed listed, Set<String> settled) {
     String id = listed.key().substring(Records.PLANS.length());
+    if (!judgedPlans.add(id) && settled.contains(id)) {
+      return Futures.done();
+    }
     return onDamage(
         records
             .plan(id)
@@ -175,13 +188,15 @@ public final class Redaction {
     }
   }
 
-  private CompletableFuture<Void> eraseIfSpent(Listed page) {
+  private CompletableFuture<Void> hashIfSpent(Listed page) {
     String name = page.key().substring(InputPages.INPUTS.length());
     if (sparedPages.contains(name)) {
       return Futures.done();
     }
     return (spentPages.contains(name) ? completedFuture(true) : clock.hasAged(page, PLANNING_MS))
-        .thenCompose(due -> due ? pages.erase(name) : Futures.done());
+        .thenCompose(
+            due ->
+                due ? pages.keepHashes(name).thenRun(() -> hashedPages.add(name)) : Futures.done());
   }
 
   private CompletableFuture<Void> redact(String key) {

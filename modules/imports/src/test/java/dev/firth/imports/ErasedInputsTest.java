@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.store.Storage;
+import dev.firth.store.Store;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import io.netty.buffer.Unpooled;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An erasure takes the paths of a table's input files, and the table still knows those files. */
 class ErasedInputsTest {
@@ -119,12 +119,25 @@ class ErasedInputsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The commit copies the bounds that it has read",
-      withExceptions = AssertionError.class)
+  void anImportThatIsPlannedMeanwhileKeepsAPageThatItShares() {
+    jobs.load("first", SECRET, "mon");
+    CompletableFuture<Void> pause = node.store.holdWrites("imports/erased-inputs/");
+    CompletableFuture<Void> erasure = startErasing(node.store, "again");
+    jobs.loop.advance(100);
+    assertThat(erasure).isNotDone();
+
+    jobs.prepare("again", "'append': true, " + SECRET, "tue");
+    pause.complete(null);
+    jobs.loop.await(erasure);
+
+    assertThat(node.ask("GET again/inputs").toString()).contains("secret");
+  }
+
+  @Test
   void aCommitThatRacesItBringsNoPathBack() {
     jobs.load("first", SECRET, "mon");
     jobs.prepare("racing", "'new_files': true, 'inputs': ['/other']", "tue");
+    jobs.loop.await(node.tables.erasures().open(table(), "erasure"));
     CompletableFuture<Void> pause = node.store.holdWrites("records/");
     CompletableFuture<JsonNode> commit = node.start("POST racing/commit", "");
 
@@ -149,11 +162,17 @@ class ErasedInputsTest {
 
   private void erase(String... open) {
     jobs.loop.advance(5_000);
-    UUID table = UUID.fromString(node.table("GET").at("/metadata/table-uuid").asText());
-    TableRef ref = new TableRef(table, TableName.parse("fleet.history"));
-    Storage storage = new Storage(jobs.loop, jobs.store);
-    jobs.loop.await(
-        new Redaction(jobs.loop, storage, ref, () -> completedFuture(List.of(open))).run());
+    jobs.loop.await(startErasing(jobs.store, open));
+  }
+
+  private CompletableFuture<Void> startErasing(Store store, String... open) {
+    Storage storage = new Storage(jobs.loop, store);
+    return new Redaction(jobs.loop, storage, table(), () -> completedFuture(List.of(open))).run();
+  }
+
+  private TableRef table() {
+    UUID uuid = UUID.fromString(node.table("GET").at("/metadata/table-uuid").asText());
+    return new TableRef(uuid, TableName.parse("fleet.history"));
   }
 
   private void setARowAside(String id) {

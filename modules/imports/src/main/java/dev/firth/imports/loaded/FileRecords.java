@@ -49,7 +49,11 @@ public final class FileRecords {
   /** Where releases up to 0.4.0 kept the records. */
   private final String oldFolder;
 
-  public FileRecords(Loop loop, Storage storage, UUID table) {
+  private final boolean erasing;
+
+  /** While {@code erasing}, new records get no names, since the erasure might not find them. */
+  public FileRecords(Loop loop, Storage storage, UUID table, boolean erasing) {
+    this.erasing = erasing;
     this.loop = loop;
     this.storage = storage;
     this.folder = Keys.records(table) + "_loaded/";
@@ -91,7 +95,7 @@ public final class FileRecords {
   /** Answers with its key. */
   public CompletableFuture<String> put(FileRecord record) {
     String key = folder + name(record, ".json");
-    return storage.put(key, Json.write(record)).thenApply(_ -> key);
+    return storage.put(key, toJson(record)).thenApply(_ -> key);
   }
 
   /** A record without files, of the generation that counts for a head. */
@@ -112,7 +116,11 @@ public final class FileRecords {
   }
 
   public CompletableFuture<Void> putRebuilt(Imported head, FileRecord record) {
-    return storage.put(rebuiltKey(head), Json.write(record));
+    return storage.put(rebuiltKey(head), toJson(record));
+  }
+
+  private byte[] toJson(FileRecord record) {
+    return Json.write(erasing ? record.withoutNames() : record);
   }
 
   /** For each of the files that the record has, by its index, whether its version differs. */
@@ -213,9 +221,7 @@ public final class FileRecords {
                 found.isEmpty()
                     ? Futures.done()
                     : parse(key, found.get())
-                        .thenApply(
-                            record ->
-                                record.with(record.runs().stream().map(Run::withoutNames).toList()))
+                        .thenApply(FileRecord::withoutNames)
                         .thenCompose(
                             record -> storage.touch(key, Checksums.add(Json.write(record)))))
         .exceptionallyCompose(

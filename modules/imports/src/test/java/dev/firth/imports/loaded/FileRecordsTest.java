@@ -22,7 +22,7 @@ class FileRecordsTest {
   private final ManualLoop loop = new ManualLoop(0);
   private final MemoryStore store = new MemoryStore(loop::wallMs);
   private final FileRecords records =
-      new FileRecords(loop, new Storage(loop, store), new UUID(1, 2));
+      new FileRecords(loop, new Storage(loop, store), new UUID(1, 2), false);
 
   @Test
   void answersAsAMapWould() {

@@ -257,7 +257,7 @@ public final class ImportHeads implements ImportTables {
     Head.Table table = head.table();
     if (table == null) {
       return completedFuture(
-          new Target(name, null, false, head.imports(), head.cleared(), Imported.NONE));
+          new Target(name, null, false, head.imports(), head.cleared(), Imported.NONE, false));
     }
     return context
         .heads()
@@ -270,6 +270,7 @@ public final class ImportHeads implements ImportTables {
                     table.reserved(),
                     head.imports(),
                     head.cleared(),
-                    table.imported()));
+                    table.imported(),
+                    !table.erasures().isEmpty()));
   }
 }
