@@ -298,6 +298,20 @@ def test_a_log_that_grew_and_was_rotated_is_not_loaded_whole_again(
     assert numbers(cluster, table) == [0, 1]
 
 
+@pytest.mark.xfail(strict=True, reason="A file that has grown is known only by its inode")
+def test_nor_is_one_that_was_rotated_by_copy_and_truncate(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    log = tmp_path / "app.csv"
+    log.write_text("n\n" + "".join(f"{n}\n" for n in range(5000)))
+    nightly = "import", table, str(tmp_path), "--new-files", "--skip-changed"
+    cluster.firth(*nightly)
+    (tmp_path / "app-1.csv").write_text(log.read_text() + "5000\n")
+    log.write_text("")
+
+    assert "--allow-copies" in refusal(cluster, *nightly)
+
+
 def test_copies_that_arrive_for_one_run_stop_it_too(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:

@@ -26,7 +26,25 @@ A relay recorded each request with its headers. We masked IDs, times, ETags and 
 | A query, new rows, and a `DELETE` | A query, new rows, `EXPLAIN DELETE`, and an overwrite with the query's result | One more load, which names no application and could be any reader's |
 | The same | The same with `SELECT *, _file` in place of `EXPLAIN` | More loads, one report less, and no `_pos` among the columns |
 
-So no rule can mend the first two and still let `TRUNCATE` and `DELETE` work. The third could be told from a `DELETE` by `_pos`. But a `MERGE` need not read that column and a query may, so we did not add that guess.
+So no rule can mend the first two and still let `TRUNCATE` and `DELETE` work.
+
+## Can `_pos` tell the third?
+
+No. We recorded the scans of ten statements in each mode, on a table with the columns `id` and `v`. All committed. After each, the application ran an overwrite that had been read before the newest rows came.
+
+| Statement | Scans of every column and `_file` | The stale overwrite |
+|---|---|---|
+| `SELECT *, _file` | One, without `_pos` | Commits |
+| Copy-on-write `MERGE` | One, without `_pos` | Refused |
+| Copy-on-write `DELETE` or `UPDATE` | One, with `_pos` | Refused |
+| That `DELETE`, with a condition on every column | One with `_pos`, and one without | Commits |
+| That `MERGE`, joined on every column | Two, without `_pos` | Commits |
+| Any of them in merge-on-read | At most one, with `_pos`, `_spec_id` and `_partition` | Refused |
+
+A `MERGE` with `WHEN NOT MATCHED BY SOURCE` reports the query's very columns, and no other scan. To require `_pos` would refuse copy-on-write `MERGE`s of fresh rows in any application that has read the table before.
+
+The two cases with two scans are a new form of the loss. The second scan is Spark's search for the files to rewrite, and a commit uses up only one.
+To use up all scans of a version would refuse the second of two concurrent statements, which `twoStatementsOfOneApplicationBothCommit` forbids. `aFinishedStatementThatScannedWholeRowsTwiceDoesNotVouchForIt` is expected to fail.
 
 ## What was fixed
 

@@ -198,6 +198,22 @@ class EngineOverwritesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Its reports are also those of two statements",
+      withExceptions = AssertionError.class)
+  void aFinishedStatementThatScannedWholeRowsTwiceDoesNotVouchForIt() throws IOException {
+    DataFile planned = flush(10);
+    engine.reportQuery("job", 1);
+    var whole = overwriteAll();
+    flush(11);
+    plan("job");
+    plan("job");
+    bySpark(engine.table().newDelete()).deleteFile(planned).commit();
+
+    assertThatThrownBy(whole::commit).hasMessageContaining(UNSEEN);
+  }
+
+  @Test
   void aMergeThatOnlyInsertedDoesNotVouchForIt() throws IOException {
     flush(10);
     engine.reportQuery("job", 1);
