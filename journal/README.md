@@ -171,6 +171,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [One node too many gave way](bugs/one-stutterer-too-many.md)
 - [Writes of several keys wait for as long as owners keep failing (open)](bugs/bundles-amid-failures-in-turn.md)
 - [A node that lost the store held up a new table for over 10 s](bugs/spare-without-the-store.md)
+- [Two successors of a committer each waited with part of the flushes](bugs/rival-committers-split-the-flushes.md)
 
 ## Flow control and memory
 
@@ -417,6 +418,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [An erased value stayed in the paths of imported files](bugs/erased-value-in-an-inputs-path.md)
 - [An import's damaged outcome stalled every erasure, and a lost one hid its bad rows](bugs/erasure-and-damaged-imports.md)
 - [An erasure took other rows from followers](bugs/erasure-gave-up-offsets.md)
+- [An erasure took the inputs of an import that had just been planned](bugs/erasure-took-an-open-imports-inputs.md)
 
 ## The object store
 
@@ -763,6 +765,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [`firth status` cut lists in silence](bugs/status-command-cut-lists.md)
 - [Rows left the log before their version had a mark](bugs/unmarked-version-left-the-log.md)
 - [A letter to a dead node held erasures up after the store's clock went back](bugs/letter-dated-ahead.md)
+- [An import that committed as an erasure ended kept erased paths](bugs/commit-kept-erased-paths.md)
+- [A log that grew and was rotated by a copy is loaded again (open)](bugs/log-rotated-by-a-copy.md)
 
 ## Followers and Kafka
 
