@@ -26,4 +26,4 @@ A table whose writes keep coming keeps its turn, so others waited for as long as
 
 **Cost:** on a store that throttles, a node takes about 2.5 s to treble the number of tables that it writes to.
 
-**Test:** `ThrottledStoreStoriesTest`. Without the fix, its rows took 28 to 33 s.
+**Test:** `ThrottledStoreStoriesTest`. Without the fix, its rows took 28 to 33 s. Its `tablesTakeTurnsWhenNotAllCanCommit` is expected to fail.

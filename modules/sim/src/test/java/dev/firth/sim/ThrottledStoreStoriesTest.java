@@ -6,6 +6,9 @@ import dev.firth.runtime.Timing;
 import dev.firth.wire.Timeouts;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Forty busy tables need about 200 puts a second, and the store refuses some. */
 @Tag("slow")
@@ -32,6 +35,19 @@ final class ThrottledStoreStoriesTest {
 
     assertThat(writers.stop().longestLagMs).isLessThan(Timing.VISIBLE_MS);
     assertThat(writers.longestWaitMs).isLessThan(Timeouts.HANDOFF_MS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A table whose writes keep coming keeps its place in the window of commits",
+      withExceptions = AssertionFailedError.class)
+  void tablesTakeTurnsWhenNotAllCanCommit() {
+    Story story = new Story(1, 1);
+    TimedWriters writers = writeToFortyTables(story);
+    story.faults.throttlePuts(100, 60_000);
+    story.world.run(60_000);
+
+    assertThat(writers.stop().longestWaitMs < Timeouts.HANDOFF_MS).isTrue();
   }
 
   private static TimedWriters writeToFortyTables(Story story) {
