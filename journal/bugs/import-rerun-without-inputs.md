@@ -12,3 +12,9 @@ The first attempt remembered all such plans as one made-up file. It would have r
 **Cost:** jobs that load a table repeatedly without inputs must say `append`. So must the simulation's planner and the audit's.
 
 **Tests:** `LoadedFilesTest.aPlanThatNamesNothingIsRepeatedOnlyOnRequest`, `noPlanThatReliesOnItsInputsMayMixInARelativePath` and `aPlanOfAnEarlierReleaseKeepsItsDefaults`.
+
+## An open plan of 0.4.0 could not be sent again
+
+The second test of the operator's tools found that this fix refused such a plan with mixed inputs when its job repeated it. Mending the paths would have made it another plan, so the job could not resume.
+
+The inputs were checked before the node looked for a stored plan. Now only inputs that are about to be stored are held to the rule, in a new plan or an amendment. That takes no further request. `LoadedFilesTest.anEarlierReleasesPlanWithMixedInputsCanBeSentAgain` fails without the fix.

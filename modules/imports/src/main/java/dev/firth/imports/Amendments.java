@@ -63,11 +63,16 @@ final class Amendments {
 
   /** Refuses another input for a part that has been won. */
   CompletableFuture<Void> apply(Progress progress, Change change) {
+    InputScan scan = new InputScan(progress.plan().request());
     return change.inputs() == null
         ? apply(progress, change, null)
         : pages
-            .pin(change.inputs(), progress.plan().request())
-            .thenCompose(pinned -> apply(progress, change, pinned));
+            .pin(change.inputs(), scan)
+            .thenCompose(
+                pinned -> {
+                  scan.requireOnlyFilesOrNone();
+                  return apply(progress, change, pinned);
+                });
   }
 
   private CompletableFuture<Void> apply(

@@ -74,8 +74,7 @@ final class InputPages {
   }
 
   /** Checks that inputs fit a plan, and describes them. It stores nothing. */
-  CompletableFuture<PinnedInputs> pin(GivenInputs given, PlanRequest request) {
-    InputScan scan = new InputScan(request);
+  CompletableFuture<PinnedInputs> pin(GivenInputs given, InputScan scan) {
     return switch (given) {
       case GivenInputs.Inline(byte[] array) -> loop.serve(() -> scan.add(array).finish());
       case GivenInputs.Paged(List<String> names) -> {

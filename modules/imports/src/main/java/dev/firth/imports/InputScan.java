@@ -98,6 +98,10 @@ final class InputScan {
     if (reliesOnInputs && otherText == null) {
       otherText = SourceFile.firstOtherText(page).orElse(null);
     }
+  }
+
+  /** Only new inputs are held to this, so a stored plan can always be sent again. */
+  void requireOnlyFilesOrNone() {
     if (otherText != null && files > 0) {
       throw new FirthException(
           ErrorCode.INVALID,

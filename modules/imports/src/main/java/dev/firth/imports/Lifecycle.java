@@ -73,17 +73,19 @@ final class Lifecycle {
    */
   CompletableFuture<Standing> open(
       String id, PlanRequest request, @Nullable GivenInputs inputs, boolean ownsNamespace) {
+    InputScan scan = new InputScan(request);
     return inputs == null
-        ? open(id, request, null, null, ownsNamespace)
+        ? open(id, request, null, scan, null, ownsNamespace)
         : pages
-            .pin(inputs, request)
-            .thenCompose(pinned -> open(id, request, inputs, pinned, ownsNamespace));
+            .pin(inputs, scan)
+            .thenCompose(pinned -> open(id, request, inputs, scan, pinned, ownsNamespace));
   }
 
   private CompletableFuture<Standing> open(
       String id,
       PlanRequest request,
       @Nullable GivenInputs inputs,
+      InputScan scan,
       @Nullable PinnedInputs pinned,
       boolean ownsNamespace) {
     Plan wanted =
@@ -100,7 +102,7 @@ final class Lifecycle {
                         found ->
                             found.isPresent()
                                 ? completedFuture(found.get())
-                                : store(wanted, inputs, head, ownsNamespace))
+                                : store(wanted, inputs, scan, head, ownsNamespace))
                     .thenCompose(plan -> open(sameAs(wanted, plan), head, OPEN_TRIES)))
         .thenApply(Standing::requireTableIfCommitted);
   }
@@ -189,7 +191,8 @@ final class Lifecycle {
 
   /** Refuses what could not be opened before it takes the ID, so that the planner can mend it. */
   private CompletableFuture<Plan> store(
-      Plan plan, @Nullable GivenInputs inputs, Target head, boolean ownsNamespace) {
+      Plan plan, @Nullable GivenInputs inputs, InputScan scan, Target head, boolean ownsNamespace) {
+    scan.requireOnlyFilesOrNone();
     ImportTables.NewTable create = plan.newTable();
     if (create != null && head.table() != null) {
       throw new FirthException(

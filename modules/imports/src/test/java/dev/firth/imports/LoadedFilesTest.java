@@ -145,6 +145,26 @@ class LoadedFilesTest {
   }
 
   @Test
+  void anEarlierReleasesPlanWithMixedInputsCanBeSentAgain() {
+    jobs.create("");
+    String plan = "{'table': 'fleet.history', 'parts': 1, 'inputs': [['/a', '%s']]%s}";
+    node.ask("PUT old", json(plan.formatted("in/b", ", 'append': true")));
+    String key = "imports/plans/old";
+    ObjectNode old = Json.read(jobs.store.get(key).join().orElseThrow().bytes(), ObjectNode.class);
+    old.remove(List.of(Checksums.JSON_FIELD, "safe_defaults"));
+    old.withObject("/request").remove("append");
+    jobs.store.put(key, Unpooled.wrappedBuffer(Json.write(old))).join();
+    TestNode upgraded = new TestNode(jobs.loop, jobs.store);
+
+    JsonNode again = upgraded.ask("PUT old", json(plan.formatted("in/b", "")));
+
+    assertThat(again.path("state").asText()).isEqualTo("open");
+    refused(() -> upgraded.ask("PUT old", json(plan.formatted("/in/b", ""))), "other inputs");
+    refused(() -> upgraded.ask("PUT new", json(plan.formatted("in/b", ""))), "in/b");
+    refused(() -> upgraded.ask("POST old/amend", json("{'inputs': [['/a', 'in/c']]}")), "in/c");
+  }
+
+  @Test
   void aPlanThatNamesNothingIsRepeatedOnlyOnRequest() {
     jobs.create(STREAMS);
     jobs.load("first", "", "mon");
