@@ -82,7 +82,12 @@ def test_a_producer_leaves_the_partitions_of_an_undone_doubling(tmp_path: Path) 
             with cluster.catalog().load_table(TABLE).transaction() as change:
                 change.set_properties({"firth.buckets": "2"})
             producer = kafka.Producer(connection(cluster) | {"enable.idempotence": True})
+            eventually(
+                lambda: producer.list_topics(TABLE, 60).topics[TABLE].partitions.get(1),
+                "the new partition",
+            )
             assert partitions_of_some_keys() == {0, 1}
+            cluster.nodes[0].stop()  # A killed node's last put could land in the restored store.
 
         put_back(cluster, backup)
         cluster.firth("mark-restored", "--store", f"s3://{cluster.store['bucket']}")

@@ -38,6 +38,7 @@ def test_clients_wait_until_the_lost_revocations_are_made_again(tmp_path: Path) 
         backup = {key: get(cluster, key) for key in keys(cluster)}
         with cluster.serving(*serving):
             cluster.firth("revoke", "subject", "thief", "--token", admin)
+            cluster.nodes[0].stop()  # A killed node's last put could land in the restored store.
 
         put_back(cluster, backup)
         cluster.firth("mark-restored", "--store", f"s3://{cluster.store['bucket']}")

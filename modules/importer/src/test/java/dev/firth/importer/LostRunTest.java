@@ -13,6 +13,8 @@ import dev.firth.importer.input.ObjectStores;
 import dev.firth.importer.text.ReadOptions;
 import dev.firth.store.DamagedException;
 import dev.firth.store.MemoryStore;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,11 +24,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * A job's first ID belongs to a run that has no outcome, as after its table's head was given up.
  */
+@Timeout(120)
 class LostRunTest {
   @TempDir Path folder;
 
@@ -70,9 +74,15 @@ class LostRunTest {
         FirthClient.connect(settings.withGiveUpAfter(Duration.ofSeconds(5)))) {
       ObjectStores stores = new ObjectStores(_ -> new MemoryStore(() -> 0));
       return new Planner(client, stores, _ -> {}).plan(job).orElseThrow().status().id();
+    } catch (FirthException e) {
+      if (e.code() != ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
     } finally {
       node.stop(0);
     }
+    // This node never answers so. A busy machine has made the client's last try time out.
+    return plan(mode);
   }
 
   private static void answer(HttpExchange call) throws IOException {

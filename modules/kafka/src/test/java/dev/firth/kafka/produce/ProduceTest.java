@@ -109,6 +109,13 @@ class ProduceTest {
 
   @Test
   void aRecordIsNotDoubledThoughANewLeaderHasTakenManyBatchesSince() throws Exception {
+    for (int tries = 1; !checkRenumberingAfterFourLeaders(); tries++) {
+      assertThat(tries).as("runs in which a batch had to be sent again").isLessThan(10);
+    }
+  }
+
+  /** False if a batch needs a retry, which would tell the node that earlier answers were heard. */
+  private static boolean checkRenumberingAfterFourLeaders() throws Exception {
     String topic = "test.led";
     try (KafkaCluster single = new KafkaCluster(1);
         Socket first = connect(single, 0);
@@ -116,15 +123,20 @@ class ProduceTest {
         Socket third = connect(single, 0)) {
       single.createTable(topic, "n int", BY_PRODUCER);
       List<Socket> leaders = List.of(first, second, first, third);
-      for (int n = 0; n < 40; n++) {
-        assertThat(send(leaders.get(n / 10), topic, batch(0, n, numbered(n, n + 1))).baseOffset())
-            .isEqualTo(n);
+      assertThat(send(first, topic, batch(0, 0, numbered(0, 1))).baseOffset()).isZero();
+      for (int n = 1; n < 40; n++) {
+        var answer = sendOnce(leaders.get(n / 10), topic, batch(0, n, numbered(n, n + 1)));
+        if (RETRIED.contains(Errors.forCode(answer.errorCode()))) {
+          return false;
+        }
+        assertThat(answer.baseOffset()).isEqualTo(n);
       }
       for (int n : List.of(5, 9, 15, 19, 25, 29, 35, 39)) {
         assertThat(send(third, topic, batch(n, 0, numbered(n, n + 1))).errorMessage())
             .contains("may be stored");
       }
       assertThat(send(third, topic, batch(40, 0, numbered(40, 41))).baseOffset()).isEqualTo(40);
+      return true;
     }
   }
 
@@ -141,9 +153,7 @@ class ProduceTest {
       var _ = send(socket, topic, batch(0, 0, "{}"));
       update("concurrent", "'action': 'set-properties', 'updates': {'firth.buckets': '4'}");
       int n = 1;
-      while (sendOnce(socket, topic, batch(0, n, numbered(n, n + 1))).errorCode()
-          != Errors.NOT_LEADER_OR_FOLLOWER.code()) {
-        var _ = send(socket, topic, batch(0, n, numbered(n, n + 1)));
+      while (sendOnce(socket, topic, batch(0, n, numbered(n, n + 1))).errorCode() == 0) {
         n++;
       }
       long later = send(socket, topic, batch(0, n, numbered(n + 1, n + 2))).baseOffset();
