@@ -17,7 +17,9 @@ import pytest
 import firth
 from dev_cluster import DevCluster
 from firth._errors import unavailable
+from firth._messages import serialized
 from firth._pipeline import Pipeline
+from firth._spool import stored
 
 SCHEMA = pa.schema([("robot", pa.string()), ("price", pa.decimal128(9, 2))])
 ROW = {"robot": "r", "price": 1}
@@ -142,6 +144,23 @@ def test_a_refused_frame_is_listed_with_nan_beside_a_number_that_is_no_float(
 
     (write,) = writer.refused()
     assert pa.table(write.rows)["more"].to_pylist() == [[number, None]]
+
+
+@pytest.mark.xfail(strict=True, raises=pa.ArrowException, reason="pyarrow cannot read it back")
+def test_a_binned_frame_that_the_last_release_spooled_is_listed_as_refused(
+    client: firth.Client, table: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def as_the_last_release_did(write_id: str, rows: pa.Table) -> bytes:
+        return b"".join((write_id.encode(), b"\0a", serialized(rows.to_batches()[0])))
+
+    monkeypatch.setattr(stored, "encode", as_the_last_release_did)
+    client.create_table(table, SCHEMA, key="robot")
+    writer = client.spooled_writer(table, tmp_path)
+    binned = writer.write(pd.DataFrame({"robot": ["r"], "bin": pd.cut([1.0], [0.0, 2.0])}))
+    with pytest.raises(firth.FirthError, match="Set aside"):
+        writer.flush()
+
+    assert [write.id for write in writer.refused()] == [binned]
 
 
 def test_a_stored_frame_is_not_refused_once_a_new_column_gives_its_nan_another_meaning(

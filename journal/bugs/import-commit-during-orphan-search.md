@@ -18,7 +18,7 @@ A record, named by the digest in the import's mark, tells the collector which co
 
 **Cost.** Old files are on the store three times until the grace period ends. Their commit takes as long as the copies, and may outlast its client's two minutes. It goes on, and a repeat on any node takes over the copies that are made. Nodes that work on one commit at once can copy a file twice. None of this was measured at a large size.
 
-**What remains.** A search that ends before the commit deletes the import's files. The commit is then refused, so only work is lost.
+**What remains.** A search that ends before the commit deletes the import's files. The commit is then refused, so only work is lost. `anOpenImportOutlastsTheSearch` is expected to fail.
 A search with a limit of minutes, which Iceberg's Java action allows, can delete the files of any writer's next commit. No writer can prevent that, since its files must exist before a version names them.
 
 **On real processes,** with all clocks moved on by two days, Spark's procedure picked an open import's file and manifest in a dry run. We committed, deleted all that it had picked, and read every row.

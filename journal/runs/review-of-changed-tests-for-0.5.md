@@ -60,3 +60,47 @@ The review also added 25 tests that are expected to fail. Each was first run wit
 | Forty tables on 47 puts a second | Visible after 38 s, and a wait of 42 s | At most 4.1 s and 1.4 s |
 
 Two tries showed nothing. On one node, such large writes were visible in 2.1 s. With every link between five nodes cut, 12 seeds each of two loads kept both limits, so that miss still has no test.
+
+## A later review, from ba5fd2f4 to 5e5a8607
+
+Another reader, who wrote none of these fixes, asked the same of their changes. No time limit became wider. Seven checks or cases had been lost, and all are back.
+
+| Test | What was lost | Now |
+|---|---|---|
+| `HandoffStoriesTest`'s slow heir | A bucket that nobody had taken over within 4.5 s could pass | It must get a new owner in that time. Only then may it be vacant. |
+| `UnnoticedDamageStoriesTest`'s hung node | All 16 tables' writes through one node | Both loads run |
+| `ReplayTest.anErasureMakesNoGap…` | An engine's files with erased rows that have no offsets | That case runs again, and must give the old floor |
+| `ReplayTest`'s times in thinned history | It passes for one erasure, which left the fault of overlapping ones without a test | An expected failure |
+| `LoadedFilesTest`'s search for orphans | The expected failure and its known issue were removed, though a commit after the search is still refused | Both are back. The test is in `OrphanSearchTest`, and deletes only old files. |
+| `ProducerIdsTest` | It took its expected digests from the product | It works them out |
+| `SwellingWritesTest` | Its accepted writes no longer had to finish before their thread's next turn | Only the refusal may wait for that |
+
+### Replacements that are right
+
+| Test | Verdict |
+|---|---|
+| `RevisionStoriesTest`'s renames | The old one was wrong. Its clients named the revision, but a real node names its own once it has checked the rows (`Write`, `CheckedShare`). The limit and the pace are the same, with two more seeds and a write of several keys. |
+| `MarkStoriesTest`'s lost version | The old one was wrong, since a swap that never landed leaves the same store. The new ones require that the rows return, or that the head is not served. |
+| `SharedRulesTest`'s restore | The old one asked for a rule that the store no longer has. The new one requires that the token is refused. |
+| `ErasureTest`'s corrupt list | Stricter: the erasure must end unaided, within 6 grace periods and not 20 |
+| `WideRequestsTest`'s lookups | Stricter: at most 256 at once and not 1,023, for seven calls. Its gets take 250 ms, where they used to hang. |
+| `ConnectionTest`, `ProduceTest`'s new leaders, `ErasedInputsTest`, `test_erase` | Stricter: the old fault and more |
+| `ImportsTest`, `test_import_pages`, `DirectRowsTest` | They expect the new answers as exactly as the old |
+| `KnownMissesTest`, `DropStoriesTest` | The same faults, moved into helpers |
+| `CommittedOffsetsTest`'s two jumps | The same demand, but the simulated node is told that its clock was set. It does not show that a real node notices. |
+| `EngineOverwritesTest`'s older Spark | The same demand, but only of a commit that states `engine-version` |
+
+### Races in new tests
+
+These were found by reading. None was seen to fail.
+
+- `ProduceTest`'s renumbering client resent each batch with retries. If those swallowed the one refusal that it waited for, it never ended. It now sends each batch once.
+- In its test of new leaders, a retry after a timeout tells the node that earlier answers were heard, which changes the right answer. Such a run now starts again.
+- `LostRunTest` gives its client 5 s, so a last try that timed out hid the error under test. It then plans again.
+- Two tests of restores killed a node just before they emptied the store, so a late put could land in the backup. They now stop it. One also waits until its producer has seen the doubling.
+
+`WideRequestsTest`'s expected failure counts allocated bytes. It saw 7,167 for each partition against a limit of 1,500, so chance is unlikely to make it pass.
+
+### A damaged run of digests
+
+The reproduction in which such a run was declared repaired had given no verdict, because it unpacks a record that now has more fields. With that line adapted, the promise held in one run: the retry and a new write got 503, the pack stayed in the status, and nothing was called right again. Without the flipped bit, the retry was a duplicate.

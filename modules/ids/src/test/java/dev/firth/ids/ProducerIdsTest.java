@@ -64,7 +64,8 @@ class ProducerIdsTest {
           rig.write(0, ProducerIds.resumptionId(id), 1);
         }
         rig.write(0, id, its.getFirst());
-        digests.put(id, ((Sighting.Recent) rig.buckets.getFirst().recall(id)).digest());
+        // A Kafka batch's offset is added to its digest.
+        digests.put(id, its.getFirst() + digests.size() + resumed.size());
       }
       numbers.forEach(
           (writer, its) ->

@@ -4,6 +4,7 @@ import static dev.firth.imports.Jobs.json;
 import static dev.firth.imports.Jobs.refused;
 import static dev.firth.imports.TestNode.GRACE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.store.Listed;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An engine's search for orphans, given a list of files, picks all that are old and in no version.
@@ -85,6 +87,18 @@ class OrphanSearchTest {
     held.complete(null);
 
     refused(() -> jobs.loop.await(commit), "no longer on the store");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its files lie in the table's folder, and no version names them yet",
+      withExceptions = AssertionError.class)
+  void anOpenImportOutlastsTheSearch() {
+    finishAfter(25);
+    jobs.store.delete(orphans()).join();
+
+    assertThatCode(() -> node.ask("POST long/commit")).doesNotThrowAnyException();
+    assertWholeAndThenTidy();
   }
 
   @ParameterizedTest

@@ -99,7 +99,9 @@ class HandoffStoriesTest {
       List<Host> heirs = story.rig.running().stream().filter(host -> host != old).toList();
       story.faults.hold(at(heirs.get(slow), Step.READ_LOG), 20_000);
       story.faults.crash(old, FOREVER);
-      story.world.run(4_500);
+      long endMs = story.world.nowMs() + 4_500;
+      assertThat(story.world.runUntil(() -> story.owner(0) != old, 4_500)).isTrue();
+      story.world.run(endMs - story.world.nowMs());
       // If the slow heir got the bucket and has given way since, it has no owner until a write.
       assertThat(Optional.ofNullable(story.bucketRecord(0).owner()).map(Member::name))
           .isNotEqualTo(Optional.of(old.name()));

@@ -69,15 +69,24 @@ final class UnnoticedDamageStoriesTest {
     assertThat(Damages.damage(story)).anyMatch(found -> found.object().equals(segment));
   }
 
-  @ParameterizedTest(name = "seed {0}, {1} nodes")
-  @CsvSource({"0, 4", "1, 4", "2, 4", "0, 12", "1, 12"})
-  void newTablesAvoidAHungNodeWhoseRecordIsDamaged(long seed, int nodes) {
+  @ParameterizedTest(name = "seed {0}, {1} nodes, of which {2} get the writes")
+  @CsvSource({
+    "0, 4, 1",
+    "1, 4, 1",
+    "2, 4, 1",
+    "0, 4, 3",
+    "1, 4, 3",
+    "2, 4, 3",
+    "0, 12, 11",
+    "1, 12, 11"
+  })
+  void newTablesAvoidAHungNodeWhoseRecordIsDamaged(long seed, int nodes, int routers) {
     Story story = new Story(seed, 1);
     IntStream.range(3, nodes).forEach(n -> story.until(story.rig.start("node-" + n)::started));
     Host hung = story.rig.running().getLast();
     List<Stream> unused =
         IntStream.range(0, 4 * nodes)
-            .mapToObj(n -> story.another("t" + n).via("node-" + n % (nodes - 1)))
+            .mapToObj(n -> story.another("t" + n).via("node-" + n % routers))
             .toList();
     String record = "nodes/" + hung.node().status().self().id();
     story.faults.pause(hung, FOREVER);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -356,13 +357,17 @@ class ReplayTest {
 
   static Stream<Arguments> waysToLeave() {
     return Stream.of("delete", "delete file", "compaction", "joined compaction", "retention")
-        .flatMap(way -> Stream.of(Arguments.of(way, false), Arguments.of(way, true)));
+        .flatMap(
+            way ->
+                Stream.of("none", "another erasure", "rows without offsets")
+                    .map(hindrance -> Arguments.of(way, hindrance)));
   }
 
   @ParameterizedTest
   @MethodSource("waysToLeave")
-  void anErasureMakesNoGapOfRowsThatLeftInAnotherWay(String way, boolean together)
+  void anErasureMakesNoGapOfRowsThatLeftInAnotherWay(String way, String hindrance)
       throws IOException {
+    boolean withoutOffsets = hindrance.equals("rows without offsets");
     Engine engine =
         new Engine(
             node,
@@ -396,13 +401,17 @@ class ReplayTest {
               .newRewrite()
               .deleteFile(file)
               .addFile(
-                  engine.upload(
-                      "merged",
-                      engine.rows().stream().filter(row -> (int) row.getField("n") < 0).toList()))
+                  withoutOffsets
+                      ? engine.upload("merged", 2)
+                      : engine.upload(
+                          "merged",
+                          engine.rows().stream()
+                              .filter(row -> (int) row.getField("n") < 0)
+                              .toList()))
               .commit();
     }
     // An engine's latest version is never joined.
-    engine.table().newAppend().appendFile(engine.upload("later", 1)).commit();
+    engine.table().newAppend().appendFile(engine.upload("later", withoutOffsets ? 2 : 1)).commit();
     for (int i = 0; i < 10; i++) {
       write(2, () -> 1 + next % 2, 0);
     }
@@ -413,7 +422,7 @@ class ReplayTest {
           .isNotEmpty()
           .allMatch(s -> s.summary().containsKey("firth.synthetic"));
     }
-    if (together) {
+    if (hindrance.equals("another erasure")) {
       ErasureTest.call(node, "PUT", "7-" + next, "{'where': ['robot=7']}");
     }
     erase(1);
@@ -422,7 +431,7 @@ class ReplayTest {
     Follower follower = follower(16 << 20);
     Map<Long, Integer> expected = survivors(0, 4);
     assertThat(node.loop.await(follower.byOffset(0, 4, PAGE))).isEqualTo(expected).hasSize(10);
-    if (together) {
+    if (!hindrance.equals("none")) {
       assertFails(() -> follower.page(0, 3, PAGE), ErrorCode.OFFSET_NOT_KEPT, "earliest is 4");
     } else {
       expected.putAll(Map.of(0L, 50, 1L, 51, 3L, -2));
@@ -587,6 +596,18 @@ class ReplayTest {
 
   @Test
   void anErasureKeepsTheTimesAfterADeletedRowInThinnedHistory() {
+    assertThinnedTimesOutlast(this::erase);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "They keep no copies, and a joined snapshot has only the time of its last version",
+      withExceptions = AssertionError.class)
+  void soDoErasuresThatOverlap() {
+    assertThinnedTimesOutlast(this::eraseBesideAnother);
+  }
+
+  private void assertThinnedTimesOutlast(IntConsumer erasure) {
     Engine engine =
         new Engine(
             node,
@@ -606,7 +627,7 @@ class ReplayTest {
     }
     node.loop.advance(HOUR_MS);
     engine.table().newDelete().deleteFile(deleted).commit();
-    erase(1);
+    erasure.accept(1);
 
     assertThat(follower(16 << 20).recordedTime(0, startMs)).isLessThanOrEqualTo(startMs);
   }

@@ -41,15 +41,15 @@ class SwellingWritesTest {
 
   @Test
   void writesThatOneThreadReadsTogetherAreRefusedOnceMemoryIsSpent() {
-    assertThat(convert(ROW_BYTES)).isCompleted();
+    assertThat(convert(ROW_BYTES, LATER)).isCompleted();
     TableRef table = new TableRef(new UUID(1, 1), TABLE);
     Share share = new Share(table, 0, "w:1", Place.ALONE, 0, 1, ByteBuffer.allocate(ROW_BYTES));
     var _ = intake.submit(share, LATER);
 
-    assertThat(Futures.cause(convert(ROW_BYTES).exceptionNow()))
+    assertThat(Futures.cause(convert(ROW_BYTES, Runnable::run).exceptionNow()))
         .isInstanceOfSatisfying(
             FirthException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED));
-    assertThat(convert(BODY_BYTES)).as("an ordinary write").isCompleted();
+    assertThat(convert(BODY_BYTES, LATER)).as("an ordinary write").isCompleted();
   }
 
   @Test
@@ -131,8 +131,8 @@ class SwellingWritesTest {
     return new Intake(loop, null, null, pool::add, new BodyBudget(64 << 20, loop::nowMs));
   }
 
-  private CompletableFuture<Write> convert(long rowBytes) {
-    return intake.convert(TABLE, BODY_BYTES, () -> writeOf(rowBytes), Runnable::run);
+  private CompletableFuture<Write> convert(long rowBytes, Executor io) {
+    return intake.convert(TABLE, BODY_BYTES, () -> writeOf(rowBytes), io);
   }
 
   private Thread growing(Runnable then) {
