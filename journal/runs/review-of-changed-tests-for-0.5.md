@@ -61,9 +61,9 @@ The review also added 25 tests that are expected to fail. Each was first run wit
 
 Two tries showed nothing. On one node, such large writes were visible in 2.1 s. With every link between five nodes cut, 12 seeds each of two loads kept both limits, so that miss still has no test.
 
-## A later review, from ba5fd2f4 to 5e5a8607
+## A later review, from ba5fd2f4 to 7509dda8
 
-Another reader, who wrote none of these fixes, asked the same of their changes. No time limit became wider. Seven checks or cases had been lost, and all are back.
+Another reader, who wrote none of these fixes, asked the same of their changes. No fault test's time limit became wider. Eight checks or cases had been lost, and all are back.
 
 | Test | What was lost | Now |
 |---|---|---|
@@ -72,6 +72,7 @@ Another reader, who wrote none of these fixes, asked the same of their changes. 
 | `ReplayTest.anErasureMakesNoGap…` | An engine's files with erased rows that have no offsets | That case runs again, and must give the old floor |
 | `ReplayTest`'s times in thinned history | It passes for one erasure, which left the fault of overlapping ones without a test | An expected failure |
 | `LoadedFilesTest`'s search for orphans | The expected failure and its known issue were removed, though a commit after the search is still refused | Both are back. The test is in `OrphanSearchTest`, and deletes only old files. |
+| `ErasedInputsTest`'s racing commit | With its fix, the test came to open the erasure before the commit begins | The old order runs again. It still leaves paths, so it is an expected failure and a known issue. |
 | `ProducerIdsTest` | It took its expected digests from the product | It works them out |
 | `SwellingWritesTest` | Its accepted writes no longer had to finish before their thread's next turn | Only the refusal may wait for that |
 
@@ -86,6 +87,7 @@ Another reader, who wrote none of these fixes, asked the same of their changes. 
 | `WideRequestsTest`'s lookups | Stricter: at most 256 at once and not 1,023, for seven calls. Its gets take 250 ms, where they used to hang. |
 | `ConnectionTest`, `ProduceTest`'s new leaders, `ErasedInputsTest`, `test_erase` | Stricter: the old fault and more |
 | `ImportsTest`, `test_import_pages`, `DirectRowsTest` | They expect the new answers as exactly as the old |
+| Three tests of writes without rows | They became expected failures when their fix was taken out, and have known issues. `BackpressureTest`'s longer poll makes its failure certain. |
 | `KnownMissesTest`, `DropStoriesTest` | The same faults, moved into helpers |
 | `CommittedOffsetsTest`'s two jumps | The same demand, but the simulated node is told that its clock was set. It does not show that a real node notices. |
 | `EngineOverwritesTest`'s older Spark | The same demand, but only of a commit that states `engine-version` |

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An erasure takes the paths of a table's input files, and the table still knows those files. */
 class ErasedInputsTest {
@@ -140,6 +141,25 @@ class ErasedInputsTest {
     jobs.loop.await(node.tables.erasures().open(table(), "erasure"));
     CompletableFuture<Void> pause = node.store.holdWrites("records/");
     CompletableFuture<JsonNode> commit = node.start("POST racing/commit", "");
+
+    erase();
+    pause.complete(null);
+    jobs.loop.await(commit);
+
+    assertThat(holders()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its late put has the bounds that it read before the erasure",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatBeganBeforeIt() {
+    jobs.load("first", SECRET, "mon");
+    jobs.prepare("slow", "'new_files': true, 'inputs': ['/other']", "tue");
+    CompletableFuture<Void> pause = node.store.holdWrites("records/");
+    CompletableFuture<JsonNode> commit = node.start("POST slow/commit", "");
+    jobs.loop.advance(1_000);
+    jobs.loop.await(new TestNode(jobs.loop, jobs.store).tables.erasures().open(table(), "erasure"));
 
     erase();
     pause.complete(null);
