@@ -21,9 +21,18 @@
 
 The third row was the best, and we did not keep it. By our arithmetic, a store that refuses a few percent whatever it is sent would have held a node with many quiet tables to about six commits a second. The fourth row failed because all 40 tables were acknowledged in the first second, before the refusals passed a third.
 
-**What is left.** Rows that were acknowledged before the store slowed down are still late. In the simulation, a sudden fall to 70 puts a second gave 17 to 23 s at first, and under 7 s from half a minute on. At 47 a second, rows still took 24 to 35 s.
-A table whose writes keep coming keeps its turn, so others waited for as long as the throttling lasted. We read that from the code, and tried no fix: it would stop a busy table for quiet ones.
+**A fourth cause** showed when other changes shifted the test's random draws, and one seed took 10.9 s. Rows that are logged just after a tick open the next flush, and a table with an open flush takes writes. So a table whose writes never paused kept its place, however far the limit had fallen. Under heavy throttling, it now queues at each tick.
+
+| A sudden fall, in the simulation | Before: slowest row after 30 s, longest wait | After |
+|---|---|---|
+| To 100 puts a second | 11.9 s, 57 s | 4.9 s, 39 s |
+| To 70 | 10.9 s, 57 s | 5.9 s, 39 s |
+| To 47 | 34.9 s, 61 s | 13.8 s, 60 s |
+
+"Before" is the worst of three or four seeds, and "after" of eight.
+
+**What is left.** Rows that were acknowledged before the store slowed down are still late: 13 to 30 s in those runs before the last step.
 
 **Cost:** on a store that throttles, a node takes about 2.5 s to treble the number of tables that it writes to.
 
-**Test:** `ThrottledStoreStoriesTest`. Without the fix, its rows took 28 to 33 s. Its `tablesTakeTurnsWhenNotAllCanCommit` is expected to fail.
+**Test:** `ThrottledStoreStoriesTest`. Without the fix, its rows took 28 to 33 s. Its `everyTableGetsATurnInTimeOnAStoreThatTakesHalf` is expected to fail.

@@ -39,9 +39,9 @@ final class ThrottledStoreStoriesTest {
 
   @Test
   @ExpectedToFail(
-      value = "A table whose writes keep coming keeps its place in the window of commits",
+      value = "Writes wait while the earlier commits are paid, and then for their turn",
       withExceptions = AssertionFailedError.class)
-  void tablesTakeTurnsWhenNotAllCanCommit() {
+  void everyTableGetsATurnInTimeOnAStoreThatTakesHalf() {
     Story story = new Story(1, 1);
     TimedWriters writers = writeToFortyTables(story);
     story.faults.throttlePuts(100, 60_000);
