@@ -959,3 +959,4 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [The last leads on rows, requests and tokens](runs/leads-on-rows-and-guards.md)
 - [New seeds and the time limits, after the changes to bundles](runs/seeds-and-limits-after-turns.md)
 - [`fleet-kill` in turn with 0.4.0](runs/fleet-kill-beside-0.4.md)
+- [The time limits on an idle machine, before 0.5.0](runs/time-limits-before-0.5.md)
