@@ -764,6 +764,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A write was told to retry under another ID than its own](bugs/retry-named-a-quoted-id.md)
 - [`firth status` cut lists in silence](bugs/status-command-cut-lists.md)
 - [Rows left the log before their version had a mark](bugs/unmarked-version-left-the-log.md)
+- [A node that gave up a table pointed its heirs at segments that it had deleted](bugs/replay-start-went-back.md)
 - [A letter to a dead node held erasures up after the store's clock went back](bugs/letter-dated-ahead.md)
 - [An import that committed as an erasure ended kept erased paths](bugs/commit-kept-erased-paths.md)
 - [A log that grew and was rotated by a copy is loaded again (open)](bugs/log-rotated-by-a-copy.md)
