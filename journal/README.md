@@ -2,7 +2,7 @@
 
 The journal records why Firth is as it is: each problem, the options tried, their numbers and the wrong guesses. `decisions/` has design choices, `bugs/` has faults with their causes and fixes, and `runs/` has measurements and reviews.
 
-An entry describes the code at the time of writing, including what it calls open. For today's product, see the [architecture](../docs/architecture.md), the [figures](../docs/performance.md) and the [known issues](../docs/known-issues.md). Notes in *italics* below mark what has been superseded.
+An entry describes the code at the time of writing, including what it calls open. For today's product, see the [architecture](../docs/architecture.md), the [figures](../docs/performance.md) and the [known issues](../README.md#known-issues). Notes in *italics* below mark what has been superseded.
 
 Entries use the architecture's terms, and three shorthands. "The 10 s" is the limit from an acknowledgement until the rows are visible. "The 15 s" is the limit on a write's wait during a handoff. A "cut" is a network partition or, of a version, a consistent point in time.
 
@@ -914,7 +914,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [The audit asked for a manifest list that the load did not name](bugs/audit-asked-for-a-list-that-no-load-named.md)
 - [The audit and the benchmark excused a version that said it was no cut](bugs/checkers-excused-uncut-versions.md)
 - [Tests of history failed at some times of day](bugs/history-tests-by-the-clock.md)
-- [Open bugs, and the tests that show them](bugs/open-bugs.md). *Superseded by the [known issues](../docs/known-issues.md).*
+- [Open bugs, and the tests that show them](bugs/open-bugs.md). *Superseded by the [known issues](../README.md#known-issues).*
 - [A test of silent nodes failed now and then](bugs/silence-test-raced-a-lookup.md)
 - [The story of slow watchers failed for 13 seeds in 400](bugs/slow-watchers.md)
 - [Tests that fail now and then](bugs/tests-that-fail-now-and-then.md)

@@ -29,7 +29,7 @@ The third row was the best, and we did not keep it. By our arithmetic, a store t
 | To 70 | 10.9 s, 57 s | 5.9 s, 39 s |
 | To 47 | 34.9 s, 61 s | 13.8 s, 60 s |
 
-"Before" is the worst of three or four seeds, and "after" of eight.
+"Before" is the worst of three or four seeds, and "after" of eight. On real nodes, the case that first showed the bug then took 5.5 and 5.9 s, and writes waited 27 and 28 s.
 
 **What is left.** Rows that were acknowledged before the store slowed down are still late: 13 to 30 s in those runs before the last step.
 
