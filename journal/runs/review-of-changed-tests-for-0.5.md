@@ -61,7 +61,7 @@ The review also added 25 tests that are expected to fail. Each was first run wit
 
 Two tries showed nothing. On one node, such large writes were visible in 2.1 s. With every link between five nodes cut, 12 seeds each of two loads kept both limits, so that miss still has no test.
 
-## A later review, from ba5fd2f4 to 7509dda8
+## A later review, from ba5fd2f4 to e118bbde
 
 Another reader, who wrote none of these fixes, asked the same of their changes. No fault test's time limit became wider. Eight checks or cases had been lost, and all are back.
 
