@@ -20,6 +20,8 @@ Three things went wrong on the way:
 | Keep a removed file that has no match, without copying it | A search for orphans would delete it |
 | List the copies in an object of their own, with no limit | If that object were damaged, the table's collector would stop |
 
+The test of this fix found [three more faults](erasures-and-updated-rows.md).
+
 **Cost:** an erasure copies up to 256 more files, one at a time, and each adds about 300 bytes to the metadata. Rows that an engine has deleted, and that do not match, now outlast an erasure until the age limit, as they would without one.
 
 **Still open:** the cases in which [no copy is kept](../../docs/follow.md#what-is-kept). They give an error, and never a gap. If an engine drops a row's offset, nothing tells an update from a delete and an insert. The other cases could be mended.

@@ -8,6 +8,6 @@
 
 **Cost.** A root has at most one more mark.
 
-**What remains.** In thinned history, one snapshot stands for up to six hours. If the last removed row lies in such a snapshot, the rest of its time is still refused. That now happens only where an erasure [keeps no copy](erasure-gave-up-offsets.md) of the removed file.
+**What remains.** In thinned history, one snapshot stands for up to six hours. If the last removed row lies in such a snapshot, the rest of its time is still refused. That now happens only where an erasure [keeps no copy](erasure-gave-up-offsets.md) of the removed file. `ReplayTest.soDoErasuresThatOverlap` is expected to fail.
 
 **Test.** `ReplayTest.erasuresKeepEveryTimeAfterTheLastRowThatAnEngineDeleted` failed before the fix. It also demands that a time before the deleted row is refused.

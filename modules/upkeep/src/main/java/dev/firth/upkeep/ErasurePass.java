@@ -160,7 +160,9 @@ final class ErasurePass {
             version,
             manifest,
             Collectors.filtering(
-                live -> rows.mayBeIn(live, context.storage()),
+                live ->
+                    rows.mayBeIn(live, context.storage())
+                        || tools.eraser().mayHideLoggedRows(version.table(), live, deletes),
                 Collectors.mapping(LiveFile::withoutMetrics, Collectors.toList())))
         .thenAccept(
             found ->

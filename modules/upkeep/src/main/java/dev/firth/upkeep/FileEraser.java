@@ -121,13 +121,24 @@ final class FileEraser {
         .thenCompose(stored -> merger.copyTo(key, table, original, stored, omitted));
   }
 
-  /** Answers with nothing if the file has none of the rows. Uploads are added to the job's keys. */
+  /**
+   * A row that a delete file hides may be the logged form of one that an update has made match. So
+   * such rows leave the table's files, and the {@link FollowerCopies} decide whether they stay.
+   */
+  boolean mayHideLoggedRows(Definition table, LiveFile live, List<DeleteEntry> deletes) {
+    String uri = live.file().location();
+    return DataKey.parse(context.storage().uri(table.dataPrefix()), uri).isPresent()
+        && deletes.stream().anyMatch(delete -> delete.mayApplyTo(uri, live.sequence()));
+  }
+
+  /** Answers with nothing if the file can stay. Uploads are added to the job's keys. */
   CompletableFuture<Optional<Replaced>> erase(
       Merger.Job job, LiveFile live, ErasedRows rows, List<DeleteEntry> deletes) {
     Definition table = job.table();
     DataFile data = live.file();
     Map<Integer, Object> constants = constants(table, data);
-    if (!rows.mayHave(constants) && !rows.mayDoubt(constants)) {
+    boolean mayHide = mayHideLoggedRows(table, live, deletes);
+    if (!mayHide && !rows.mayHave(constants) && !rows.mayDoubt(constants)) {
       return completedFuture(Optional.empty());
     }
     boolean byEngine =
@@ -153,15 +164,17 @@ final class FileEraser {
                         rows.doubtfulIn(file, live.sequence())
                             .thenCompose(
                                 doubtful ->
-                                    erased.isEmpty() && doubtful.isEmpty()
+                                    erased.isEmpty() && doubtful.isEmpty() && !mayHide
                                         ? completedFuture(Optional.empty())
                                         : deletedPositions(live, deletes)
                                             .thenCompose(
                                                 deleted -> {
                                                   requireNoDoubt(data, doubtful, erased, deleted);
-                                                  return replace(job, live, file, erased, deleted);
-                                                })
-                                            .thenApply(Optional::of))));
+                                                  return erased.isEmpty() && deleted.isEmpty()
+                                                      ? completedFuture(Optional.<Replaced>empty())
+                                                      : replace(job, live, file, erased, deleted)
+                                                          .thenApply(Optional::of);
+                                                }))));
   }
 
   /** A doubtful row may as well be another's, so a person decides. */

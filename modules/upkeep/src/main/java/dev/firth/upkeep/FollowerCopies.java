@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -31,7 +32,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An engine's update can make a row meet the condition, though its logged form does not. So the
  * copies count only if each erased row in an engine's file is, by its bucket and offset, one that
- * they leave out.
+ * they leave out. An update can also do the opposite, so no row that they leave out may still be in
+ * the table.
  */
 final class FollowerCopies implements RemovedFiles.Copier {
   private static final Logger LOG = LoggerFactory.getLogger(FollowerCopies.class);
@@ -51,6 +53,9 @@ final class FollowerCopies implements RemovedFiles.Copier {
   /** The erased rows of engines' files whose logged form has not been left out yet. */
   private final Set<Place> untraced = new HashSet<>();
 
+  /** The rows that are left out, though no engine's form of them is erased. */
+  private final Set<Place> onlyAsLogged = new HashSet<>();
+
   FollowerCopies(ErasureTools tools, Definition table, Supplier<ErasedRows> condition) {
     this.tools = tools;
     this.context = tools.context();
@@ -62,6 +67,10 @@ final class FollowerCopies implements RemovedFiles.Copier {
   public CompletableFuture<Optional<Map<File, File>>> copy(RemovedFiles files) {
     return Waves.each(files.rewritten(), 1, this::noteErased)
         .thenCompose(_ -> Waves.each(files.logged(), 1, file -> copyFile(file, files.floors())))
+        .thenCompose(
+            _ ->
+                onlyAsLogged.isEmpty() ? completedFuture(List.<File>of()) : files.remaining().get())
+        .thenCompose(remaining -> Waves.each(remaining, Waves.FILES, this::requireNoneLeftOut))
         .thenApply(
             _ -> {
               if (!untraced.stream().allMatch(place -> isBelow(files.floors(), place))) {
@@ -88,6 +97,27 @@ final class FollowerCopies implements RemovedFiles.Copier {
   }
 
   private CompletableFuture<Void> noteErased(File rewritten) {
+    return ifByEngine(
+        rewritten,
+        file ->
+            erasedIn(rewritten, file)
+                .thenCompose(erased -> places(file, erased, (place, _) -> note(place))));
+  }
+
+  /** A follower would take the gap for an erased row. A row without an offset may be any. */
+  private CompletableFuture<Void> requireNoneLeftOut(File remaining) {
+    ObjIntConsumer<Place> check =
+        (place, _) -> {
+          if (onlyAsLogged.size() > MAX_PLACES || onlyAsLogged.contains(place)) {
+            throw new ObstacleException(
+                "An engine may have changed a row so that it is not erased");
+          }
+        };
+    return ifByEngine(remaining, file -> places(file, file.positions(), check));
+  }
+
+  private CompletableFuture<Void> ifByEngine(
+      File rewritten, Function<ParquetObject, CompletableFuture<Void>> work) {
     boolean namedByNode =
         DataKey.parse(context.storage().uri(table.dataPrefix()), rewritten.uri()).isPresent();
     return tools
@@ -95,10 +125,7 @@ final class FollowerCopies implements RemovedFiles.Copier {
         .open(
             rewritten,
             file ->
-                namedByNode && file.asStoredFile().isPresent()
-                    ? Futures.done()
-                    : erasedIn(rewritten, file)
-                        .thenCompose(erased -> places(file, erased, (place, _) -> note(place))));
+                namedByNode && file.asStoredFile().isPresent() ? Futures.done() : work.apply(file));
   }
 
   private void note(Place place) {
@@ -131,7 +158,11 @@ final class FollowerCopies implements RemovedFiles.Copier {
             (place, position) -> {
               if (erased.get(position) || isBelow(floors, place)) {
                 omitted.set(position);
-                untraced.remove(place);
+                if (!untraced.remove(place)
+                    && !isBelow(floors, place)
+                    && onlyAsLogged.size() <= MAX_PLACES) {
+                  onlyAsLogged.add(place);
+                }
               } else if (untraced.contains(place)) {
                 throw new ObstacleException("An engine has changed a row so that it is erased");
               }
@@ -193,7 +224,7 @@ final class FollowerCopies implements RemovedFiles.Copier {
         positions,
         (value, position) -> {
           if (!(value instanceof Number number)) {
-            throw new ObstacleException("An engine has written an erased row without its offset");
+            throw new ObstacleException("An engine has written a row without its offset");
           }
           action.accept(number, position);
         });

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.tables.Flush;
@@ -411,7 +412,8 @@ class ReplayTest {
               .commit();
     }
     // An engine's latest version is never joined.
-    engine.table().newAppend().appendFile(engine.upload("later", withoutOffsets ? 2 : 1)).commit();
+    var later = engine.table().newAppend();
+    (withoutOffsets ? later.appendFile(engine.upload("later", 2)) : later).commit();
     for (int i = 0; i < 10; i++) {
       write(2, () -> 1 + next % 2, 0);
     }
@@ -497,6 +499,59 @@ class ReplayTest {
     assertThat(follower(16 << 20).earliest(0)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRowThatMatchesOnlyAsLoggedLeavesNoGap(boolean keepsOffset) throws IOException {
+    rewriteSixRows(
+        row ->
+            row.getField("n").equals(3)
+                ? row.copy("robot", 9, "_offset", keepsOffset ? 3L : null)
+                : row);
+    erase(1);
+    assertFails(() -> follower(16 << 20).page(0, 0, PAGE), ErrorCode.OFFSET_NOT_KEPT, "earliest");
+  }
+
+  @Test
+  void rowsThatAnEngineDeletedFirstAreErasedWithoutLosingTheOthers() throws IOException {
+    Engine engine = new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
+    DataFile logged = node.firstFile(write(6, () -> 1 + next % 3, 0));
+    List<Record> others =
+        engine.rows().stream().filter(row -> (int) row.getField("n") % 3 != 0).toList();
+    engine.table().newDelete().deleteFile(logged).commit();
+    engine.table().newAppend().appendFile(engine.upload("others", others)).commit();
+
+    erase(1);
+    assertGivesAllButTheErased(follower(16 << 20));
+  }
+
+  @Test
+  void anEarlierErasureDoesNotShieldARowThatWasUpdatedAndDeleted() throws IOException {
+    Engine engine = rewriteSixRows(row -> row.getField("n").equals(4) ? row.copy("robot", 9) : row);
+    engine.table().newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+    erase(1);
+    assertGivesAllButTheErased(follower(16 << 20));
+
+    erase(9);
+
+    assertThat(follower(16 << 20).earliest(0)).isGreaterThan(4);
+    assertThat(copiesForFollowers()).isZero();
+  }
+
+  @Test
+  void aRowThatWasUpdatedToMatchByADeleteFileIsNotKeptInItsLoggedForm() throws IOException {
+    Engine engine = new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
+    DataFile logged = node.firstFile(write(3, () -> 2, 0));
+    DataFile updated = engine.upload("updated", List.of(engine.rows().get(1).copy("robot", 9)));
+    engine.deletePosition(logged, 1);
+    engine.table().newAppend().appendFile(updated).commit();
+
+    erase(9);
+
+    assertThat(follower(16 << 20).earliest(0)).isGreaterThan(1);
+    assertThat(node.store.get(node.storage.key(logged.location()).orElseThrow()).join()).isEmpty();
+    assertThat(engine.rows()).map(row -> row.getField("n")).containsExactly(0, 2);
+  }
+
   @Test
   void onlyTheLatestOfVeryManyRemovedFilesAreKept() {
     Engine engine = new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
@@ -539,7 +594,8 @@ class ReplayTest {
     assertThat(copiesForFollowers()).isZero();
   }
 
-  private void rewriteSixRows(UnaryOperator<Record> update) throws IOException {
+  @CanIgnoreReturnValue
+  private Engine rewriteSixRows(UnaryOperator<Record> update) throws IOException {
     Engine engine =
         new Engine(
             node,
@@ -555,6 +611,7 @@ class ReplayTest {
     statement.newDelete().deleteFile(logged).commit();
     statement.newAppend().appendFile(updated).commit();
     statement.commitTransaction();
+    return engine;
   }
 
   private int copiesForFollowers() {

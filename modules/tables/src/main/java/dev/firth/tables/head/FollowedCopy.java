@@ -10,6 +10,9 @@ import java.util.Map;
 /**
  * A file that an erasure's root keeps for followers, with the version and bounds of its original,
  * which had left the table.
+ *
+ * @param untraceable whether engines' later forms of its rows may have expired, so that another
+ *     erasure cannot tell which of them match
  */
 public record FollowedCopy(
     String uri,
@@ -18,7 +21,8 @@ public record FollowedCopy(
     long lowestBucket,
     long highestBucket,
     long lowestOffset,
-    long highestOffset) {
+    long highestOffset,
+    boolean untraceable) {
   private static final String FIELD = "firth.followed";
 
   /** Those that a root's summary names. */
@@ -26,6 +30,11 @@ public record FollowedCopy(
     return summary.path(FIELD).textValue() instanceof String json
         ? List.of(Json.read(json.getBytes(UTF_8), FollowedCopy[].class))
         : List.of();
+  }
+
+  public FollowedCopy asUntraceable() {
+    return new FollowedCopy(
+        uri, bytes, sequence, lowestBucket, highestBucket, lowestOffset, highestOffset, true);
   }
 
   public static Snap stamp(Snap root, List<FollowedCopy> copies) {

@@ -5,6 +5,7 @@ import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.tables.DataKey;
 import dev.firth.tables.StreamTable;
+import dev.firth.tables.head.FollowedCopy;
 import dev.firth.tables.head.Keys;
 import dev.firth.tables.head.Snap;
 import dev.firth.tables.manifest.EntryFormat;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 
 /** Reads which flushed files a snapshot added, and keeps that for a while. Used on the loop. */
@@ -73,9 +75,9 @@ final class Listings {
     return read(key, manifest.length(), bytes -> files(table, manifest, Status.DELETED, bytes));
   }
 
-  /** The files that a manifest removes, and that an engine may have written. */
-  CompletableFuture<List<RemovedFiles.File>> removedOfEngines(
-      StreamTable table, Manifest manifest) {
+  /** Those of a manifest's files with this status that an engine may have written. */
+  CompletableFuture<List<RemovedFiles.File>> ofEngines(
+      StreamTable table, Manifest manifest, Status status) {
     String imports = Keys.table(table.ref().uuid()) + "_import";
     return read(
         reads.key(manifest.uri()).orElseThrow(),
@@ -85,7 +87,7 @@ final class Listings {
           EntryFormat.readBounded(
               bytes,
               manifest,
-              Status.DELETED,
+              status,
               entry -> {
                 String key = reads.key(entry.uri()).orElse("");
                 // An erasure names its copy of an engine's file like a full one of its own.
@@ -100,7 +102,11 @@ final class Listings {
   }
 
   List<FlushedFile> copies(Timeline timeline) {
-    return timeline.copies().stream()
+    return copies(timeline.copies().stream());
+  }
+
+  List<FlushedFile> copies(Stream<FollowedCopy> copies) {
+    return copies
         .map(
             copy ->
                 new FlushedFile(

@@ -4,15 +4,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The files that left a table in the versions which an erasure is about to expire.
  *
  * @param logged files with rows as they were logged, which followers need and the table may lack
  * @param rewritten files that may have an engine's later forms of those rows
+ * @param remaining lists the files of that kind which the table still has
  * @param floors by bucket, the offset below which followers need no row
  */
-public record RemovedFiles(List<File> logged, List<File> rewritten, List<Long> floors) {
+public record RemovedFiles(
+    List<File> logged,
+    List<File> rewritten,
+    Supplier<CompletableFuture<List<File>>> remaining,
+    List<Long> floors) {
   /** An object and its size. */
   public record File(String uri, long bytes) {}
 

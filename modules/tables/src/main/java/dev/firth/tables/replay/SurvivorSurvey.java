@@ -7,12 +7,14 @@ import dev.firth.rows.parquet.BucketIndex;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Storage;
+import dev.firth.tables.DataKey;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.head.Ancestry;
 import dev.firth.tables.head.FollowedCopy;
 import dev.firth.tables.head.Metadata;
 import dev.firth.tables.head.Snap;
 import dev.firth.tables.head.Waves;
+import dev.firth.tables.manifest.EntryFormat.Status;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.replay.Survivors.Mark;
 import dev.firth.wire.ErrorCode;
@@ -62,6 +64,9 @@ public final class SurvivorSurvey {
   /** What the last erasure had left when the copies were made. */
   private @Nullable Survivors copiedAfter;
 
+  /** Whether rows that engines wrote, and that are not erased, go with the expiring versions. */
+  private boolean losesEnginesRows;
+
   /** The last version whose removals have been looked at. */
   private long surveyed = -1;
 
@@ -90,14 +95,22 @@ public final class SurvivorSurvey {
                 }
               }
               Survivors last = expiring.timeline.survivors(0);
+              List<FlushedFile> untraceable = new ArrayList<>();
               if (surveyed < 0) {
                 copiedAfter = last;
                 removed.addAll(listings.copies(expiring.timeline));
+                untraceable.addAll(
+                    listings.copies(
+                        expiring.timeline.copies().stream().filter(FollowedCopy::untraceable)));
               } else if (last != null && !last.equals(copiedAfter)) {
                 throw new FirthException(
                     ErrorCode.CONFLICT, "Another erasure has expired the history meanwhile");
               }
-              return Waves.each(expiring.changes, Waves.FILES, change -> survey(table, change))
+              return giveUp(table, untraceable)
+                  .thenCompose(
+                      _ ->
+                          Waves.each(
+                              expiring.changes, Waves.FILES, change -> survey(table, change)))
                   .thenCompose(_ -> surveyed < 0 ? copy(table, expiring, copier) : Futures.done())
                   .thenCompose(_ -> giveUpAllBut(table, 0))
                   .exceptionallyCompose(error -> giveUpBelow(table, table.committed(), error))
@@ -116,7 +129,7 @@ public final class SurvivorSurvey {
 
   /** The files that the root must keep beside its own. */
   public List<FollowedCopy> copies() {
-    return List.copyOf(copies);
+    return copies.stream().map(copy -> losesEnginesRows ? copy.asUntraceable() : copy).toList();
   }
 
   private CompletableFuture<Void> copy(
@@ -141,6 +154,7 @@ public final class SurvivorSurvey {
                                     new RemovedFiles(
                                         needed.stream().map(this::named).toList(),
                                         rewritten,
+                                        () -> remainingOfEngines(table, expiring.first),
                                         buckets(table).mapToObj(this::floor).toList())))
                         .thenAccept(
                             made -> made.ifPresent(byOriginal -> keep(needed, byOriginal))));
@@ -157,7 +171,23 @@ public final class SurvivorSurvey {
                         .filter(m -> m.snapshotId() == snap.id() && m.deleted().files() > 0)
                         .toList(),
                     1,
-                    manifest -> listings.removedOfEngines(table, manifest)));
+                    manifest -> listings.ofEngines(table, manifest, Status.DELETED)));
+  }
+
+  private CompletableFuture<List<RemovedFiles.File>> remainingOfEngines(
+      StreamTable table, Snap snap) {
+    return listings
+        .all(snap)
+        .thenCompose(
+            all ->
+                Waves.flatMap(
+                    data(all).filter(manifest -> manifest.liveFiles() > 0).toList(),
+                    Waves.FILES,
+                    manifest ->
+                        Waves.flatMap(
+                            List.of(Status.ADDED, Status.EXISTING),
+                            1,
+                            status -> listings.ofEngines(table, manifest, status))));
   }
 
   private void keep(List<FlushedFile> originals, Map<RemovedFiles.File, RemovedFiles.File> made) {
@@ -171,7 +201,8 @@ public final class SurvivorSurvey {
                 file.buckets().lowest(),
                 file.buckets().highest(),
                 file.offsets().lowest(),
-                file.offsets().highest()));
+                file.offsets().highest(),
+                false));
       }
     }
     removed.clear();
@@ -184,7 +215,7 @@ public final class SurvivorSurvey {
   /** A snapshot that may have removed files. */
   private record Change(Snap parent, Snap snap, List<Long> offsets, boolean erases) {}
 
-  private record Expiring(Timeline timeline, List<Change> changes, List<Mark> marks) {
+  private record Expiring(Timeline timeline, Snap first, List<Change> changes, List<Mark> marks) {
     static Expiring of(StreamTable table, Metadata history, Snap first) {
       List<Snap> snaps = new ArrayList<>(new Ancestry(history).before(first, Set.of()));
       snaps.add(first);
@@ -206,7 +237,7 @@ public final class SurvivorSurvey {
         }
         parent = snap;
       }
-      return new Expiring(new Timeline(table, history, null), changes, marks);
+      return new Expiring(new Timeline(table, history, null), first, changes, marks);
     }
   }
 
@@ -290,7 +321,14 @@ public final class SurvivorSurvey {
   private CompletableFuture<Void> noteRemoved(
       StreamTable table, Manifest manifest, long lastSequence) {
     return listings
-        .removed(table, manifest)
+        .ofEngines(table, manifest, Status.DELETED)
+        .thenCompose(
+            others -> {
+              String prefix = storage.uri(table.dataPrefix());
+              losesEnginesRows |=
+                  others.stream().anyMatch(file -> DataKey.parse(prefix, file.uri()).isEmpty());
+              return listings.removed(table, manifest);
+            })
         .thenCompose(
             files -> {
               files.stream().filter(file -> file.sequence() <= lastSequence).forEach(removed::add);
@@ -299,7 +337,10 @@ public final class SurvivorSurvey {
   }
 
   private CompletableFuture<Void> giveUpAllBut(StreamTable table, int latest) {
-    List<FlushedFile> lost = removed.reversed().stream().skip(latest).toList();
+    return giveUp(table, removed.reversed().stream().skip(latest).toList());
+  }
+
+  private CompletableFuture<Void> giveUp(StreamTable table, List<FlushedFile> lost) {
     lost.forEach(removed::remove);
     return Waves.each(
         lost,
@@ -317,11 +358,14 @@ public final class SurvivorSurvey {
     return footers
         .openIfOwn(table.layout(), file)
         .thenApply(
-            own ->
-                own.stream()
-                    .flatMap(open -> open.index().entries().stream())
-                    .filter(rows -> rows.to() > floor(rows.bucket()))
-                    .toList());
+            own -> {
+              // An erasure names its copy of an engine's file like a node's.
+              losesEnginesRows |= own.isEmpty();
+              return own.stream()
+                  .flatMap(open -> open.index().entries().stream())
+                  .filter(rows -> rows.to() > floor(rows.bucket()))
+                  .toList();
+            });
   }
 
   /**

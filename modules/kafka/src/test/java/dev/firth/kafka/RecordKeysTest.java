@@ -1,0 +1,46 @@
+package dev.firth.kafka;
+
+import static dev.firth.kafka.Consumers.take;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A table's key is {@code _key}, and records' JSON has that field too. */
+@Timeout(120)
+class RecordKeysTest {
+  @Test
+  void aFieldDoesNotReplaceTheRecordsKey() throws Exception {
+    try (KafkaCluster cluster = new KafkaCluster(1);
+        var producer =
+            new KafkaProducer<>(cluster.config(), new StringSerializer(), new StringSerializer())) {
+      var rules =
+          new HashMap<>(
+              Map.of(
+                  "firth.bucketing", "producer", "firth.bucket-key", "_key", "firth.buckets", "1"));
+      cluster.createTable("test.strict", "_key string", rules);
+      rules.put("firth.bad-rows", "rescue");
+      cluster.createTable("test.rescuing", "_key string", rules);
+
+      producer.send(record("test.rescuing", "other")).get();
+      try (var consumer = Consumers.of("test.rescuing", cluster.config())) {
+        consumer.seekToBeginning(consumer.assignment());
+        assertThat(take(consumer, 1)).map(ConsumerRecord::key).containsExactly("mine");
+      }
+      assertThat(producer.send(record("test.strict", "mine")).get().offset()).isZero();
+      assertThatThrownBy(producer.send(record("test.strict", "mint"))::get)
+          .hasMessageContaining("different values");
+    }
+  }
+
+  private static ProducerRecord<String, String> record(String topic, String field) {
+    return new ProducerRecord<>(topic, "mine", "{\"_key\":\"%s\"}".formatted(field));
+  }
+}
