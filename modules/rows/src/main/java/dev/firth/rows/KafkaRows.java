@@ -55,6 +55,10 @@ public final class KafkaRows implements SentRow<RuntimeException> {
   private final ByteBuffer view;
   private final Field columns;
   private final int bucketKey;
+
+  /** The record's key stands in for a table's key that nothing else has filled. */
+  private final Part standIn;
+
   private final Bytes out;
   private final Bytes scratch = new Bytes(0, Limits.WRITE_BYTES);
 
@@ -72,6 +76,7 @@ public final class KafkaRows implements SentRow<RuntimeException> {
     view = RowBytes.littleEndian(ByteBuffer.wrap(batch));
     columns = schema.row();
     bucketKey = schema.keyIndex();
+    standIn = new Part(bucketKey, () -> record.key() != null, this::putBucketKey);
     out = conversion.begin(expectedBytes);
     json =
         schema.rules().hasRawValues()
@@ -110,6 +115,8 @@ public final class KafkaRows implements SentRow<RuntimeException> {
       if (column <= lastFilled && RowBytes.bit(out.view(), rowAt, column)) {
         if (column != bucketKey) {
           throw new BadValue(columns.children[column], "a record's JSON cannot fill this column");
+        } else if (!part.equals(standIn) && part.isPresent().getAsBoolean()) {
+          requireEqual(part, rowAt);
         }
       } else if (part.isPresent().getAsBoolean()) {
         out.setBit(rowAt, column);
@@ -122,6 +129,18 @@ public final class KafkaRows implements SentRow<RuntimeException> {
           out.insert(RowBytes.find(columns, out.view(), rowAt, column), scratch);
         }
       }
+    }
+  }
+
+  /** The record's own part would be lost otherwise. */
+  private void requireEqual(Part part, int rowAt) {
+    Field column = columns.children[part.column()];
+    scratch.truncate(0);
+    part.encoder().accept(scratch);
+    int at = RowBytes.find(columns, out.view(), rowAt, part.column());
+    int end = RowBytes.skip(column, out.view(), at);
+    if (!Arrays.equals(out.array(), at, end, scratch.array(), 0, scratch.size())) {
+      throw new BadValue(column, "the record and its JSON give this column different values");
     }
   }
 
@@ -180,7 +199,7 @@ public final class KafkaRows implements SentRow<RuntimeException> {
         part(KafkaColumns.TOMBSTONE, () -> record.value() == null, to -> to.putByte(1)),
         // Consumers get this column in place of the value, so only a rescue may fill it.
         part(WriteRules.BAD_ROW_COLUMN, () -> false, _ -> {}),
-        new Part(bucketKey, () -> record.key() != null, this::putBucketKey));
+        standIn);
   }
 
   private Part part(String column, BooleanSupplier isPresent, Consumer<Bytes> encoder) {
