@@ -48,10 +48,16 @@ The fourth found three:
 
 - A member went back to the beginning while the child waited, and 38,315 of 200,200 rows came late. Reading the parent again passed for standing still. A lower fetched offset now starts the count of progress anew.
 - A consumer in no group took over 10 s for each Fetch, and about 15,000 of 40,200 rows came late. Its expired cursor passed for one that does not read the parent. A wait now remembers the last fetched offset.
-- If an erasure gives up a child's first offsets, its first read does not wait. That is **open**, with no fix tried and no test.
+- An erasure gave up a child's first offsets and none of its parent's, and 15,251 of 40,199 rows came late. Only a read at the child's very start waited. Now one at its earliest kept offset does too, if a parent still has earlier rows.
+  That costs a read of the head when a consumer arrives in a child or goes back. Waiting at any first read would need none, but every task of Spark would then wait 1 s, for as long as the table lives.
 
 **Cost:** at a child's first offset, every consumer waits 1 s, and up to 13 s if the parent's leader has just changed. A member waits for the next commit, or 30 s if none comes. Each waiting connection makes one call a second to each node.
 
 **Still open:** the two limits. A consumer that has paused the parent sends the same requests as one that will never read it. A capture with librdkafka showed the same Fetch of 86 bytes from both, apart from its correlation ID.
+
+A later test of Kafka and followers found two more, which 0.4.0 has too. There was no time to try a fix, and each has an expected failure in `ParentsTest`:
+
+- A member began at `latest` beside an empty child, and then went back. Its finished wait still counted, so new records overtook 18,617 of the parent's 30,000.
+- The child's first record had been erased, so a search by time gave its second offset, where nothing waits. 27,649 records came late.
 
 **Tests:** `DoublingTest.aGroupGetsAKeysRecordsInOrder` with Java's client and `test_members_get_a_keys_rows_in_order_across_a_doubling` with librdkafka, both under both protocols. `ParentsTest` has the rules. Two tests of `DoublingTest` are expected to fail.

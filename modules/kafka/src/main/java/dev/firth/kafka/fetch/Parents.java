@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,12 @@ final class Parents {
   /** By bucket, for those that a doubling made. */
   private final Map<Integer, Parent> parents = new HashMap<>();
 
+  /** By bucket, a first offset that is above its start while a parent's earlier rows are kept. */
+  private final Map<Integer, Long> floors = new HashMap<>();
+
+  /** By bucket, the offset of its last read. */
+  private final Map<Integer, Long> lastRead = new HashMap<>();
+
   private long origin;
   private boolean looking;
 
@@ -73,9 +80,39 @@ final class Parents {
     }
   }
 
+  /**
+   * Prepares {@link #passed} for a consumer that has arrived or gone back. An erasure can give up a
+   * bucket's first offsets and keep its parents', and a replay then begins above the start.
+   */
+  CompletableFuture<Void> findFloor(
+      int bucket, long offset, IntFunction<CompletableFuture<Long>> earliest) {
+    if (offset <= start(bucket)
+        || offset >= lastRead.getOrDefault(bucket, Long.MAX_VALUE)
+        || withRowsBefore(bucket).isEmpty()) {
+      return Futures.done();
+    }
+    return earliest
+        .apply(bucket)
+        .thenCompose(
+            floor ->
+                Futures.map(
+                    floor == offset ? withRowsBefore(bucket) : List.<Parent>of(),
+                    parent -> earliest.apply(parent.bucket()).thenApply(at -> at < parent.end())))
+        .thenAccept(
+            kept -> {
+              if (kept.contains(true)) {
+                floors.put(bucket, offset);
+              }
+            });
+  }
+
   /** Completes when the bucket may be read from this offset. */
   CompletableFuture<Void> passed(int bucket, long offset) {
-    if (offset != start(bucket) || withRowsBefore(bucket).isEmpty()) {
+    if (parents.containsKey(bucket)) {
+      lastRead.put(bucket, offset);
+    }
+    boolean first = offset == start(bucket) || offset == floors.getOrDefault(bucket, -1L);
+    if (!first || withRowsBefore(bucket).isEmpty()) {
       waits.remove(bucket);
       return Futures.done();
     }
@@ -85,6 +122,11 @@ final class Parents {
       loop.execute(this::look);
     }
     return wait.over;
+  }
+
+  /** A consumer whose offset is no longer kept goes forward to the floor. */
+  void readFailed(int bucket) {
+    lastRead.remove(bucket);
   }
 
   boolean holdsBack(int bucket) {
@@ -101,6 +143,8 @@ final class Parents {
     List<Wait> ended = List.copyOf(waits.values());
     waits.clear();
     parents.clear();
+    floors.clear();
+    lastRead.clear();
     ended.forEach(wait -> wait.over.complete(null));
   }
 

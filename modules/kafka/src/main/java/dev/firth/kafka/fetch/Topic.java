@@ -42,6 +42,9 @@ final class Topic {
         lookUp(bucket)
             .thenCompose(
                 table ->
+                    result.isDone() ? completedFuture(table) : findFloor(table, bucket, offset))
+            .thenCompose(
+                table ->
                     result.isDone()
                         ? completedFuture(table)
                         : parents.passed(bucket, offset).thenApply(_ -> table)),
@@ -50,7 +53,7 @@ final class Topic {
             return;
           }
           CompletableFuture<BucketPage> read = reader.read(table, bucket, offset, maxBytes, waitMs);
-          Futures.on(read, this::noteBuckets, this::noteFailure);
+          Futures.on(read, this::noteBuckets, failure -> noteFailure(bucket, failure));
           Futures.pipe(read, result);
           Futures.on(result, _ -> {}, _ -> read.cancel(false));
         },
@@ -80,13 +83,21 @@ final class Topic {
     return ref;
   }
 
+  private CompletableFuture<TableRef> findFloor(TableRef table, int bucket, long offset) {
+    CompletableFuture<Void> found =
+        parents.findFloor(bucket, offset, each -> reader.earliest(table, each));
+    Futures.on(found, _ -> {}, failure -> noteFailure(bucket, failure));
+    return found.thenApply(_ -> table);
+  }
+
   private void noteBuckets(BucketPage page) {
     parents.learn(page.table());
     doubled |= page.table().layout().buckets() > buckets;
     buckets = Math.max(buckets, page.table().layout().buckets());
   }
 
-  private void noteFailure(Throwable failure) {
+  private void noteFailure(int bucket, Throwable failure) {
+    parents.readFailed(bucket);
     if (failure instanceof FirthException refusal && refusal.code() == ErrorCode.STALE_TABLE) {
       ref = null;
     }

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One bucket has become two at offset 10, and those four at offsets 20 and 10. */
 class ParentsTest {
@@ -136,6 +137,59 @@ class ParentsTest {
     var child = parents.passed(1, 10);
     assertWaits(child, Parents.LOOK_MS / 2);
     assertEnds(child);
+  }
+
+  @Test
+  void aChildWhoseFirstOffsetsAreGoneWaitsAtItsEarliest() {
+    know(List.of(), new Fetched(0, 5));
+    var child = arrive(3, 12, List.of(0L, 10L, 20L, 12L));
+    assertWaits(child, Parents.STILL_MS / 2);
+    know(List.of(), new Fetched(0, 10));
+    assertEnds(child);
+  }
+
+  @Test
+  void itDoesSoAfterARewindOrAReset() {
+    assertThat(arrive(1, 13, List.of(0L, 12L))).isCompleted();
+    assertThat(arrive(1, 12, List.of(0L, 12L))).isNotDone();
+    assertThat(arrive(1, 13, List.of(0L, 15L))).isCompleted();
+    parents.readFailed(1);
+    assertThat(arrive(1, 15, List.of(0L, 15L))).isNotDone();
+  }
+
+  @Test
+  void aDoublingFromBeforeTheHistoryCostsNoWaitAndOneLookup() {
+    assertThat(arrive(1, 12, List.of(10L, 12L))).isCompleted();
+    assertThat(parents.findFloor(1, 13, _ -> new CompletableFuture<>())).isCompleted();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A finished wait lasts while the child is fetched at its start",
+      withExceptions = AssertionError.class)
+  void anEmptyChildWaitsAgainAfterItsParentIsRewound() {
+    know(List.of(), new Fetched(0, 10));
+    var _ = parents.passed(1, 10);
+    loop.advance(2 * Parents.LOOK_MS);
+    know(List.of(), new Fetched(0, 0));
+    loop.advance(2 * Parents.LOOK_MS);
+    assertThat(parents.passed(1, 10)).isNotDone();
+  }
+
+  /** A search by time ends there if the child's first row is erased. */
+  @Test
+  @ExpectedToFail(
+      value = "Only a child's earliest offset waits",
+      withExceptions = AssertionError.class)
+  void aChildThatIsEnteredAtItsSecondOffsetWaits() {
+    know(List.of(), new Fetched(0, 0));
+    assertWaits(arrive(1, 11, List.of(0L, 10L)), 2 * Parents.LOOK_MS);
+  }
+
+  private CompletableFuture<Void> arrive(int bucket, long offset, List<Long> earliest) {
+    return parents
+        .findFloor(bucket, offset, each -> completedFuture(earliest.get(each)))
+        .thenCompose(_ -> parents.passed(bucket, offset));
   }
 
   private void know(List<InGroup> members, Fetched... fetches) {
