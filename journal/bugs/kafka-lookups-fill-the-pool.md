@@ -14,8 +14,8 @@ With 120 connections and a stalled store, Fetch made writes wait 32 s and Metada
 
 In one run each with a stall, writes then waited 0.9 s beside the flood of Fetch, and 1.7 s beside that of DescribeConfigs.
 
-**Still open:** beside the flood of Metadata they waited 21 s and 24 s, as long as before, on cores that were 62% and 100% busy. So the pool was not its only cause. In the second run the node had no memory left for requests. The cause was not found, and no test shows it.
+Beside the flood of Metadata they waited 21 s and 24 s, as long as before. That had [another cause](wide-kafka-requests-filled-the-heap.md).
 
-**Cost:** 2,000 topics take 32 rounds of reads. A connection's first batch for each partition makes one more trip to the loop.
+**Cost:** 2,000 topics take 32 rounds of reads. A request with a connection's first batch for a partition makes one more trip to the loop.
 
 **Tests:** `WideRequestsTest.lookupsLeaveConnectionsToTheStoreForTheLog` for seven calls, and `TableLookupsTest` for the turns.

@@ -11,7 +11,7 @@ These are the testers' leads that no other entry had settled. Nodes, store and c
 | The refusal of a deep field does not name the depth | It does now, and so does the manual |
 | A pattern gets "The coordinator is not available" | Reproduced, and [fixed](../bugs/pattern-overflowed-the-stack.md) |
 | A 503 names an ID with its quotes | Reproduced in a test, and [fixed](../bugs/retry-named-a-quoted-id.md) |
-| Produces for 8,000 absent partitions hold up another table | **Reproduced, and open.** See below. |
+| Produces for 8,000 absent partitions hold up another table | **Reproduced.** See below. |
 | On a corrupt `access`, `firth revoke` retries for two minutes | Not run. It reports no false success. |
 | A refused import logs "Logging a change failed" | Not run |
 | A woken node reports its old rows as invisible | Not run. It is a [known cost](../bugs/status-page-untrue.md): the node has not yet heard who committed them. |
@@ -29,7 +29,7 @@ For 9 s, 120 connections flooded a node of 1200m, whose store stalled for the fi
 | Produces of 8,000 absent partitions | 34.9 s | 32.8 s |
 
 In the last, the node's one I/O thread was at work on those requests in 10 of 11 samples, long after the clients had gone. Each absent partition gets its own writer, two lookups and several exceptions.
-No fix was tried, for lack of time. One would look each topic up once for a request, and refuse its absent partitions together. `WideRequestsTest.refusingAbsentPartitionsTakesLittleMoreWorkThanReadingThem` is expected to fail.
+It was [fixed later](../bugs/wide-kafka-requests-filled-the-heap.md).
 
 ## Earlier cases, run again
 

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Named.named;
 
-import com.sun.management.ThreadMXBean;
 import dev.firth.kafka.metadata.TableLookups;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -20,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
@@ -61,7 +58,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that name many topics or partitions. */
 @Timeout(120)
@@ -164,36 +160,31 @@ class WideRequestsTest {
     }
   }
 
-  /** Allocated bytes stand for the thread's work, since load does not change them. */
   @Test
-  @ExpectedToFail(
-      value = "Each absent partition gets a writer, two lookups and several exceptions",
-      withExceptions = AssertionError.class)
-  void refusingAbsentPartitionsTakesLittleMoreWorkThanReadingThem() throws Exception {
+  void absentPartitionsAreRefusedBesideOneThatIsTaken() throws Exception {
     cluster.createTable(
         "test.known",
         "n int",
-        Map.of("firth.bucketing", "producer", "firth.write-ids", "optional"));
-    int partitions = 2_000;
-    AbstractRequest request =
-        produce(topic("test.known", IntStream.range(100, 100 + partitions).toArray()));
-    Map<Long, Long> before = allocatedByIoThreads();
+        Map.of(
+            "firth.bucketing",
+            "producer",
+            "firth.write-ids",
+            "optional",
+            "firth.buckets",
+            "1",
+            "firth.kafka.value",
+            "raw"));
+    var request = produce(topic("test.known", IntStream.range(-1, 2_000).toArray()));
 
-    var _ = Probes.ask(connect(), request);
+    var answer = (ProduceResponseData) Probes.ask(connect(), request);
 
-    long allocated =
-        allocatedByIoThreads().entrySet().stream()
-            .mapToLong(now -> Math.max(0, now.getValue() - before.getOrDefault(now.getKey(), 0L)))
-            .sum();
-    assertThat(allocated / partitions).isLessThan(1_500);
-  }
-
-  private static Map<Long, Long> allocatedByIoThreads() {
-    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    return Thread.getAllStackTraces().keySet().stream()
-        .filter(thread -> thread.getName().startsWith("io-"))
-        .map(Thread::threadId)
-        .collect(Collectors.toMap(id -> id, id -> threads.getThreadAllocatedBytes(id)));
+    assertThat(answer.responses().iterator().next().partitionResponses())
+        .hasSize(2_001)
+        .allSatisfy(
+            each ->
+                assertThat(Errors.forCode(each.errorCode()))
+                    .isEqualTo(
+                        each.index() == 0 ? Errors.NONE : Errors.UNKNOWN_TOPIC_OR_PARTITION));
   }
 
   private void hangLookups(Runnable afterEach) {

@@ -33,6 +33,7 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -129,6 +130,8 @@ public final class MetadataApi {
         .thenApply(
             topics -> {
               MetadataResponseData answer = withBrokers(leaders);
+              // Growing it would take quadratic time for names that differ only in a number.
+              answer.setTopics(new MetadataResponseTopicCollection(topics.size()));
               topics.stream()
                   .filter(
                       topic ->

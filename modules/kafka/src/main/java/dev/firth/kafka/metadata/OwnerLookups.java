@@ -7,10 +7,11 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -42,29 +43,42 @@ final class OwnerLookups {
   /** Each table's lookup, which ends by {@code untilMs}. The longest unseen go first. */
   Map<TableName, CompletableFuture<TableOwners>> start(
       Object connection, Stream<TableName> names, long untilMs) {
-
-    Map<TableName, CompletableFuture<TableOwners>> lookups = new HashMap<>();
-    for (TableName name :
-        names.distinct().sorted(Comparator.comparingLong(this::seenMs)).toList()) {
-      CompletableFuture<TableOwners> lookup = new CompletableFuture<>();
-      lookups.put(name, lookup);
-      // One that misses its turn is left to the deadline below.
-      var _ =
-          turns.run(
-              connection,
-              name.toString(),
-              untilMs - loop.nowMs(),
-              () -> {
-                CompletableFuture<TableOwners> outcome = readAndRemember(name);
-                Futures.pipe(outcome, lookup);
-                return outcome;
-              });
-    }
-    Loop.Timer deadline =
-        loop.schedule(untilMs - loop.nowMs(), () -> lookups.forEach(this::fallBack));
+    Map<TableName, CompletableFuture<TableOwners>> lookups = new LinkedHashMap<>();
+    names
+        .sorted(Comparator.comparingLong(this::seenMs))
+        .forEachOrdered(name -> lookups.put(name, new CompletableFuture<>()));
+    queueNext(connection, lookups.entrySet().iterator(), untilMs);
+    Loop.Timer deadline = loop.schedule(untilMs - loop.nowMs(), () -> fallBack(lookups));
     var _ =
         Futures.each(lookups.values(), lookup -> lookup).whenComplete((_, _) -> deadline.cancel());
     return lookups;
+  }
+
+  /**
+   * A request has one lookup waiting at a time. Those that get no turn are left to its deadline.
+   */
+  private void queueNext(
+      Object connection,
+      Iterator<Map.Entry<TableName, CompletableFuture<TableOwners>>> rest,
+      long untilMs) {
+    if (!rest.hasNext()) {
+      return;
+    }
+    var next = rest.next();
+    var _ =
+        turns.run(
+            connection,
+            next.getKey().toString(),
+            untilMs - loop.nowMs(),
+            () -> {
+              boolean late = next.getValue().isDone();
+              CompletableFuture<TableOwners> outcome = readAndRemember(next.getKey());
+              Futures.pipe(outcome, next.getValue());
+              if (!late) {
+                queueNext(connection, rest, untilMs);
+              }
+              return outcome;
+            });
   }
 
   private long seenMs(TableName name) {
@@ -72,7 +86,7 @@ final class OwnerLookups {
   }
 
   private CompletableFuture<TableOwners> readAndRemember(TableName name) {
-    CompletableFuture<TableOwners> outcome = read.apply(name);
+    CompletableFuture<TableOwners> outcome = Futures.done().thenCompose(_ -> read.apply(name));
     return outcome.whenComplete(
         (_, error) -> {
           seen.remove(name);
@@ -88,12 +102,18 @@ final class OwnerLookups {
         });
   }
 
-  private void fallBack(TableName name, CompletableFuture<TableOwners> lookup) {
-    if (seen.get(name) instanceof Seen last) {
-      Futures.pipe(last.outcome(), lookup);
-    } else if (!lookup.isDone()) {
-      lookup.completeExceptionally(
-          new FirthException(ErrorCode.UNAVAILABLE, "Looking up " + name + " took too long"));
-    }
+  private void fallBack(Map<TableName, CompletableFuture<TableOwners>> lookups) {
+    // Each future would wrap any other kind of exception anew, with a stack trace of its own.
+    var late =
+        new CompletionException(
+            new FirthException(ErrorCode.UNAVAILABLE, "Looking up the table took too long"));
+    lookups.forEach(
+        (name, lookup) -> {
+          if (seen.get(name) instanceof Seen last) {
+            Futures.pipe(last.outcome(), lookup);
+          } else {
+            lookup.completeExceptionally(late);
+          }
+        });
   }
 }

@@ -24,7 +24,6 @@ import dev.firth.wire.UnaskedWindow;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Takes one connection's batches for one partition to their owner, in order. A batch is submitted
@@ -40,7 +39,6 @@ final class PartitionWriter {
   private final Session session;
   private final TableName table;
   private final int partition;
-  private final Supplier<CompletableFuture<?>> lookUp;
   private final Allowance allowance;
   private final EarlierBatches earlier = new EarlierBatches();
 
@@ -60,13 +58,7 @@ final class PartitionWriter {
   private int buckets;
 
   PartitionWriter(
-      Intake intake,
-      Redirects redirects,
-      Session session,
-      TableName table,
-      int partition,
-      Supplier<CompletableFuture<?>> lookUp) {
-    this.lookUp = lookUp;
+      Intake intake, Redirects redirects, Session session, TableName table, int partition) {
     this.intake = intake;
     this.redirects = redirects;
     this.session = session;
@@ -80,11 +72,16 @@ final class PartitionWriter {
     return waiting == 0 && lastAnswer.isDone();
   }
 
+  /** Whether it is idle, and no batch has got as far as becoming rows. */
+  boolean isUnused() {
+    return buckets == 0 && isIdle();
+  }
+
   /**
    * Gives the offset of the batch's first record once it is durable. The caller may fail the future
    * to give the batch up, which is then no longer submitted.
    */
-  CompletableFuture<Long> append(Batch batch, Call call) {
+  CompletableFuture<Long> append(Batch batch, Call call, PartitionCheck check) {
     CompletableFuture<Long> previous = lastAnswer.isDone() ? completedFuture(0L) : lastAnswer;
     CompletableFuture<Long> answer = new CompletableFuture<>();
     lastAnswer = answer;
@@ -115,7 +112,7 @@ final class PartitionWriter {
                 _ ->
                     answer.isDone()
                         ? Futures.done()
-                        : take(batch, heard, call, arrivedMs, answer, fail))
+                        : take(batch, heard, call, check, arrivedMs, answer, fail))
             .handle(
                 (_, error) -> {
                   waiting--;
@@ -170,11 +167,12 @@ final class PartitionWriter {
       Batch batch,
       EarlierBatches.Heard heard,
       Call call,
+      PartitionCheck check,
       long arrivedMs,
       CompletableFuture<Long> answer,
       Consumer<Throwable> fail) {
     int sentBytes = batch.body().remaining();
-    return (buckets == 0 ? lookUp.get() : Futures.done())
+    return (buckets == 0 ? check.require(partition) : Futures.done())
         .thenCompose(
             _ -> new BatchConverter(intake, call, table, partition, batch, heard).convert())
         .exceptionallyCompose(

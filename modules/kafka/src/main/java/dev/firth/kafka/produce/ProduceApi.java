@@ -124,8 +124,20 @@ public final class ProduceApi {
     return exchange.finish().thenApply(_ -> response);
   }
 
-  /** Makes the node know a table. It completes on the connection's thread. */
-  private CompletableFuture<?> lookUp(Session session, TableName table) {
+  private PartitionCheck newCheck(Session session, TableName table) {
+    return new PartitionCheck(
+        table,
+        () -> lookUp(session, table),
+        () ->
+            intake
+                .targets()
+                .fresh(table)
+                .thenApply(target -> target.schema().buckets())
+                .whenCompleteAsync((_, _) -> {}, session.executor()));
+  }
+
+  /** Makes the node know a table, and gives its number of buckets on the connection's thread. */
+  private CompletableFuture<Integer> lookUp(Session session, TableName table) {
     return Futures.enter(
             loop::admit,
             () ->
@@ -134,6 +146,7 @@ public final class ProduceApi {
                     table.toString(),
                     TableLookups.WAIT_MS,
                     () -> node.writes().table(table)))
+        .thenApply(found -> found.layout().buckets())
         .whenCompleteAsync((_, _) -> {}, session.executor());
   }
 
@@ -157,6 +170,7 @@ public final class ProduceApi {
     private final Session session;
     private final List<CompletableFuture<Long>> offsets = new ArrayList<>();
     private final List<CompletableFuture<?>> answered = new ArrayList<>();
+    private final Map<TableName, PartitionCheck> checks = new HashMap<>();
     private long limitMs = ANSWER_MS;
 
     Exchange(ProduceRequestData request, Call call) {
@@ -203,15 +217,8 @@ public final class ProduceApi {
             .writers
             .computeIfAbsent(
                 new Partition(topic, data.index()),
-                _ ->
-                    new PartitionWriter(
-                        intake,
-                        redirects,
-                        session,
-                        table,
-                        data.index(),
-                        () -> lookUp(session, table)))
-            .append(batch, call);
+                _ -> new PartitionWriter(intake, redirects, session, table, data.index()))
+            .append(batch, call, checks.computeIfAbsent(table, _ -> newCheck(session, table)));
       } catch (FirthException refusal) {
         return CompletableFuture.failedFuture(refusal);
       }
@@ -230,6 +237,13 @@ public final class ProduceApi {
       intake.stats().refused(topic, refusal);
       if (!refusal.code().retry()) {
         warnOnce(session, refusal);
+      }
+      if (refusal.code() == ErrorCode.NOT_FOUND) {
+        stateOf(session)
+            .writers
+            .computeIfPresent(
+                new Partition(topic, response.index()),
+                (_, writer) -> writer.isUnused() ? null : writer);
       }
       if (!wantsAnswer) {
         session.close(); // As in Kafka, that is the only way to tell such a producer.
