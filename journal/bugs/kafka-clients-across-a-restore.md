@@ -34,6 +34,8 @@ That could be mended, and was not, because three faults would remain. These are 
 
 - A stored digest matches any record with a chance of the bucket's offset in 2^56. A week at ten million rows a second is a jump of 6 × 10^12. A new epoch's first batch of 1,000 records would then get "may be stored" one time in three, for good.
 - A snapshot of a running cluster has rows in its logs under the old offsets, so `mark-restored` cannot make the jump.
-- The manual promises offsets without gaps, and a job that takes a million offsets in each step would need six million steps. Spark itself was not run.
+- The manual promises offsets without gaps, and a job that takes a million offsets in each step would need six million steps. Spark itself was not run, as a library of its connector could not be had.
+
+Refusing every bare offset above the backup's end would be a small change, and was not built. It would also refuse each right position from after the restore, so such a job could never go on from its second step.
 
 **Tests:** `RestoreTest` with Java's clients and `test_kafka_restore.py` with librdkafka's, both under both group protocols. `CommittedOffsetsTest.aRestoreEndsEveryMembershipAndKeepsTheOffsets`, and `StampsTest`.
