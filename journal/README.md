@@ -419,6 +419,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [An import's damaged outcome stalled every erasure, and a lost one hid its bad rows](bugs/erasure-and-damaged-imports.md)
 - [An erasure took other rows from followers](bugs/erasure-gave-up-offsets.md)
 - [An erasure took the inputs of an import that had just been planned](bugs/erasure-took-an-open-imports-inputs.md)
+- [Erasures mishandled streamed rows that an engine had updated](bugs/erasures-and-updated-rows.md)
 
 ## The object store
 
@@ -768,6 +769,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A letter to a dead node held erasures up after the store's clock went back](bugs/letter-dated-ahead.md)
 - [An import that committed as an erasure ended kept erased paths](bugs/commit-kept-erased-paths.md)
 - [A log that grew and was rotated by a copy is loaded again (open)](bugs/log-rotated-by-a-copy.md)
+- [A field of a record's JSON replaced its key](bugs/json-field-replaced-the-key.md)
 
 ## Followers and Kafka
 
@@ -837,6 +839,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A request that repeats one topic's name hangs an I/O thread](bugs/kafka-repeated-topic-name.md)
 - [A Kafka client that cannot reach one node waits for the whole cut](bugs/kafka-client-cut-from-one-node.md)
 - [librdkafka sent to partitions that a restore had removed](bugs/librdkafka-kept-removed-partitions.md)
+- [Requests for unknown topics or absent partitions filled the heap](bugs/wide-kafka-requests-filled-the-heap.md)
 
 ## Commands, operations and security
 
