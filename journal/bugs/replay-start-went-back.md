@@ -28,6 +28,6 @@ The simulation missed it because no check compared a node's record with the segm
 
 **Tests.** `GivenUpTableStoriesTest`. Both cases on real processes now hold, in one run each, as do their controls.
 
-**Not done.** A check for every story and seed was tried: no record that is not retired may ask for a deleted segment. Without the fix it failed both stories of a drain in all three seeds, and it showed the bug in a doubling. It was left out because it had not yet run against the whole simulation. The stories were seen to fail only together with that check.
+**Not done.** A check for every story and seed was tried: no record that is not retired may ask for a deleted segment. Without the fix it failed both stories of a drain in all three seeds, and it showed the bug in a doubling. It was left out because it had not yet run against the whole simulation. By themselves, the stories fail without the fix in 7 of 12 cases: all six of a drain, and one of a doubling.
 
 A first version of the stories also held the owner's reads of the mark. The node then rightly gave way to one that could read it, so no planned handoff took place.

@@ -1,12 +1,14 @@
 package dev.firth.sim;
 
 import static dev.firth.sim.Story.FOREVER;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Violation;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -57,6 +59,24 @@ final class KnownMissesTest {
       withExceptions = KnownMiss.class)
   void writesOfSeveralKeysAreTakenInTimeThoughOwnersArePausedInTurn() {
     KnownMiss.assertNoneIn(SEEDS, KnownMissesTest::missesWithOwnersPausedInTurn);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Not traced: see journal/runs/seeds-after-held-answers.md",
+      withExceptions = KnownMiss.class)
+  void aStreamsBacklogIsTakenInTimeAfterOneNodeLosesTheStore() {
+    KnownMiss.assertNoneIn(1, _ -> missesTheFifteenSeconds(-30_000_786));
+  }
+
+  private static boolean missesTheFifteenSeconds(long seed) {
+    try {
+      Simulation.run(seed, null);
+      return false;
+    } catch (Violation e) {
+      assertThat(e).hasMessageStartingWith("P6 15 s");
+      return true;
+    }
   }
 
   /** Six of eight nodes are paused, 2.5 s apart. */
