@@ -8,7 +8,7 @@
 2. Logs never wait for the [budget of requests](../decisions/budget-of-requests.md), and three logs of small segments alone wanted 40 puts a second.
 3. A commit that took 7 s was given to another node, 220 times in one run. Each began again with new puts.
 
-**Fix.** The budget now tells how hard the store has throttled since it was last calm. With any throttling, the limit on commits loses its burst, and grows from what has lately been paid. Once over a third of first puts are refused, it stays at about what one tick has paid, the log has one small put out at a time, and no committer is left for being slow.
+**Fix.** The budget now tells how hard the store has throttled since it was last calm. With any throttling, the limit on commits loses its burst, and grows from what has lately been paid. Once over a third of first puts are refused, it stays at about what one tick has paid, and the log has one small put out at a time.
 
 | Step, each with the log's limit | Slowest row of each run, in seconds |
 |---|---|
@@ -30,6 +30,10 @@ The third row was the best, and we did not keep it. By our arithmetic, a store t
 | To 47 | 34.9 s, 61 s | 13.8 s, 60 s |
 
 "Before" is the worst of three or four seeds, and "after" of eight. On real nodes, the case that first showed the bug then took 5.5 and 5.9 s, and writes waited 27 and 28 s.
+
+**Keeping slow committers was a mistake, and is undone.** Seed 1251 has one node whose puts of metadata are all refused. That looked like heavy throttling, so the node kept the role, and rows took over 10 s. The third cause is therefore open, and the figures from the fifth step on were measured with that rule still in.
+
+`OverloadTest.rowsAreVisibleInTimeOnNodesWithTooManyTables` then took 10.1 s, after [another fix](spare-without-the-store.md) had changed its course. A full node whose commits queue now allows a quarter of what it has lately paid, where it allowed half. That gave 8.8 s, on that one seed.
 
 **What is left.** Rows that were acknowledged before the store slowed down are still late: 13 to 30 s in those runs before the last step.
 
