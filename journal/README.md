@@ -219,7 +219,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Requests' headers ran a node out of memory](bugs/headers-out-of-heap.md)
 - [The limits of caches and connections summed to more than the heap](bugs/limits-summed-past-the-heap.md)
 - [One protobuf message of 1 MB ended a node, and its retry the next](bugs/protobuf-message-out-of-heap.md)
-- [On a throttled store, nodes acknowledged more than they could commit (fixed in part)](bugs/throttled-store-took-too-much.md)
+- [On a throttled store, nodes acknowledged more than they could commit (open)](bugs/throttled-store-took-too-much.md)
 
 ## Placement and scale
 

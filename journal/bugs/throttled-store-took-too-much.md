@@ -1,4 +1,6 @@
-# On a throttled store, nodes acknowledged more than they could commit (fixed in part)
+# On a throttled store, nodes acknowledged more than they could commit (open)
+
+**The fix below was undone.** One table whose metadata was refused looked like throttling, filled the smaller limit, and stopped other tables (`RefusedPutsStoriesTest`). A least limit of five did not cure that.
 
 **Found by** the check of clients' records. Three nodes wrote to 40 tables on a store that takes 47 puts a second, and rows took 32 to 40 s to become visible. Writes must wait on such a store, but acknowledged rows should not.
 

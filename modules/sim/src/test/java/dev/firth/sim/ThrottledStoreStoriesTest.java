@@ -14,9 +14,12 @@ import org.opentest4j.AssertionFailedError;
 @Tag("slow")
 final class ThrottledStoreStoriesTest {
   /** What was acknowledged before the store slowed down has the first 30 s. */
-  @Stories
-  void nodesComeToTakeOnlyWhatTheStoreLetsThemCommitInTime(long seed) {
-    Story story = new Story(seed, 1);
+  @Test
+  @ExpectedToFail(
+      value = "The limit on a node's commits goes by its CPU, and not by the store",
+      withExceptions = AssertionError.class)
+  void nodesComeToTakeOnlyWhatTheStoreLetsThemCommitInTime() {
+    Story story = new Story(1, 1);
     TimedWriters writers = writeToFortyTables(story);
     story.faults.throttlePuts(70, 60_000);
     story.world.run(30_000);

@@ -26,9 +26,6 @@ final class RequestBudget {
 
   private static final int THROTTLED_COUNT = 3;
 
-  /** See {@link Throttling#HEAVY}. */
-  private static final double HEAVY_SHARE = 1 / 3.0;
-
   /** Well within the 3,500 writes a second of a new S3 bucket. */
   private static final double BACKGROUND_START = 1_500;
 
@@ -88,7 +85,6 @@ final class RequestBudget {
   private double shareBeforeCuts;
   private double rateBeforeCuts;
   private long liftedUntilMs = Long.MIN_VALUE;
-  private Throttling throttling = Throttling.NONE;
   private long totalThrottled;
 
   RequestBudget(Loop loop) {
@@ -133,10 +129,6 @@ final class RequestBudget {
     return urgent.waitedSince(ms);
   }
 
-  Throttling throttling() {
-    return loop.nowMs() - settledMs < CALM_PERIODS * PERIOD_MS ? throttling : Throttling.NONE;
-  }
-
   long totalThrottled() {
     return totalThrottled;
   }
@@ -164,8 +156,6 @@ final class RequestBudget {
   }
 
   private void cut(double share, double urgentRate, double backgroundRate) {
-    boolean heavy = share > HEAVY_SHARE || throttling() == Throttling.HEAVY;
-    throttling = heavy ? Throttling.HEAVY : Throttling.LIGHT;
     settledMs = loop.nowMs() + PERIOD_MS;
     calmPeriods = 0;
     double taken = (1 - share) * (urgentRate + backgroundRate);

@@ -70,10 +70,6 @@ final class Requests {
     return losses.many() || reads.heldUrgentSince(sinceMs) || writes.heldUrgentSince(sinceMs);
   }
 
-  Throttling throttlingOfPuts() {
-    return writes.throttling();
-  }
-
   int keysPerDelete() {
     return writes.batchSize();
   }

@@ -108,10 +108,6 @@ public final class Storage {
     return requests.lossy();
   }
 
-  public Throttling throttlingOfPuts() {
-    return requests.throttlingOfPuts();
-  }
-
   public Damage damage() {
     return damage;
   }
