@@ -1,6 +1,7 @@
 """A cluster of real processes, started as a user would start it."""
 
 import contextlib
+import functools
 import json
 import os
 import re
@@ -15,6 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
+import boto3
 import polars as pl
 import pyarrow as pa
 from pyarrow.fs import S3FileSystem
@@ -160,12 +162,41 @@ class DevCluster:
         return pl.scan_iceberg(catalog.load_table(table), storage_options=store, **options)
 
     def filesystem(self) -> Any:
+        """To read an object that a node may replace or delete meanwhile, use `get`."""
         return S3FileSystem(
             access_key=self.store["access_key"],
             secret_key=self.store["secret_key"],
             region=self.store["region"],
             endpoint_override=self.store["endpoint"],
         )
+
+    @functools.cached_property
+    def _s3(self) -> Any:
+        keys = self.store["access_key"], self.store["secret_key"]
+        session = boto3.Session(*keys, region_name=self.store["region"])
+        return session.client("s3", endpoint_url=self.store["endpoint"])
+
+    def get(self, key: str) -> bytes:
+        """Reads in one request. pyarrow asks for the size first, and so tears a changing object."""
+        try:
+            return bytes(self._s3.get_object(Bucket=self.store["bucket"], Key=key)["Body"].read())
+        except self._s3.exceptions.NoSuchKey:
+            raise FileNotFoundError(key) from None
+
+    def delete(self, key: str) -> None:
+        self._s3.delete_object(Bucket=self.store["bucket"], Key=key)
+
+    def list_keys(self) -> list[str]:
+        pages = self._s3.get_paginator("list_objects_v2").paginate(Bucket=self.store["bucket"])
+        return [each["Key"] for page in pages for each in page.get("Contents", [])]
+
+    def objects(self) -> dict[str, bytes]:
+        """Everything on the store, but for what is deleted while it is being read."""
+        found = {}
+        for key in self.list_keys():
+            with contextlib.suppress(FileNotFoundError):
+                found[key] = self.get(key)
+        return found
 
     def read(self, table: str, rows: int) -> pa.Table:
         """The table as PyIceberg sees it, once it has at least this many rows."""

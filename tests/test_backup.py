@@ -10,30 +10,34 @@ from pathlib import Path
 
 import pyarrow as pa
 import pytest
-from pyarrow import fs
 
 import firth
 from dev_cluster import DevCluster, await_exit, dev_cluster, eventually
-from test_damage import create, damage, get, put, write
+from test_damage import create, damage, put, write
 from test_kafka_groups import group_offset
 from test_manual import examples, run_example
-
-
-def keys(cluster: DevCluster) -> list[str]:
-    bucket = cluster.store["bucket"]
-    found = cluster.filesystem().get_file_info(fs.FileSelector(bucket, recursive=True))
-    return [info.path.removeprefix(f"{bucket}/") for info in found if info.is_file]
 
 
 def acknowledge(cluster: DevCluster, write_id: str) -> None:
     eventually(lambda: write(cluster, "test.kept", write_id)[0] == 200 or None, write_id)
 
 
+def take_backup(cluster: DevCluster) -> dict[str, bytes]:
+    """Copies until nothing changes, as a killed node's last requests may still take effect."""
+    return eventually(lambda: x if (x := cluster.objects()) == cluster.objects() else None, "quiet")
+
+
 def put_back(cluster: DevCluster, backup: dict[str, bytes]) -> None:
-    for key in keys(cluster):
-        cluster.filesystem().delete_file(f"{cluster.store['bucket']}/{key}")
-    for key, content in backup.items():
-        put(cluster, key, content)
+    """Starts again if a killed node's last request takes effect in the restored store."""
+
+    def restored() -> bool | None:
+        for key in cluster.list_keys():
+            cluster.delete(key)
+        for key, content in backup.items():
+            put(cluster, key, content)
+        return cluster.objects() == backup or None
+
+    eventually(restored, "the store to equal the backup")
 
 
 @pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL], ids=["drained", "one instant"])
@@ -55,7 +59,7 @@ def test_a_backup_is_restored_over_a_store_that_has_moved_on(tmp_path: Path, how
         port = int(node.http.rpartition(":")[2])
         os.kill(node.pid, how)
         await_exit(node.pid)
-        backup = {key: get(cluster, key) for key in keys(cluster)}
+        backup = take_backup(cluster)
         with cluster.serving(node.name, port, node.kafka):
             acknowledge(cluster, "w:3")
             group_offset(cluster, "test.kept", commit=4)
@@ -91,7 +95,7 @@ def test_a_writer_notices_a_restore_though_its_offsets_are_refilled(tmp_path: Pa
         node = cluster.nodes[0]
         port = int(node.http.rpartition(":")[2])
         node.stop()
-        backup = {key: get(cluster, key) for key in keys(cluster)}
+        backup = take_backup(cluster)
         with cluster.serving(node.name, port):
             writer.write({"robot": "r"}).result()
 
@@ -146,8 +150,8 @@ def test_the_drill_works_on_another_store_and_another_prefix_is_refused(tmp_path
         assert "1" in printed.splitlines()
         assert "damage" not in printed.lower()
 
-        for key in keys(cluster):
-            put(cluster, f"copy/{key}", get(cluster, key))
+        for key, content in cluster.objects().items():
+            put(cluster, f"copy/{key}", content)
         port = cluster.url.rpartition(":")[2]
         refused = cluster.firth("serve", "--store", "s3://firth/copy", "--port", port, check=False)
         assert refused.returncode != 0

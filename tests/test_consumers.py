@@ -57,8 +57,9 @@ def test_a_stream_that_may_only_read_resumes_a_failed_batch(tmp_path: Path) -> N
 
         def position() -> int | None:
             records = table.location().replace("/tables/", "/records/")
-            with table.io.new_input(f"{records}/_consumers/name-billing").open() as lease:
-                found = re.search(rb'"position":(\d+)', lease.read())
+            folder = records.removeprefix(f"s3://{cluster.store['bucket']}/")
+            lease = cluster.get(f"{folder}/_consumers/name-billing")
+            found = re.search(rb'"position":(\d+)', lease)
             return int(found[1]) if found else None
 
         def fail(*_: object) -> None:

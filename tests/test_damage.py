@@ -32,11 +32,6 @@ def put(cluster: DevCluster, key: str, content: bytes) -> None:
         out.write(content)
 
 
-def get(cluster: DevCluster, key: str) -> bytes:
-    with cluster.filesystem().open_input_stream(f"{cluster.store['bucket']}/{key}") as source:
-        return bytes(source.read())
-
-
 def damage(cluster: DevCluster) -> list[Any]:
     return list(cluster.request("GET", "/api/cluster")[1]["damage"])
 
@@ -48,7 +43,7 @@ def test_a_damaged_head_is_shown_stops_only_its_table_and_heals(tmp_path: Path) 
         assert write(cluster, "test.hurt", "w:1")[0] == 200
         cluster.read("test.hurt", 1)
 
-        good = get(cluster, HEAD)
+        good = cluster.get(HEAD)
         put(cluster, HEAD, good.replace(b'"generation":1', b'"generation":3'))
         assert cluster.request("GET", "/iceberg/v1/namespaces/test/tables/hurt")[0] == 503
         status, answer = write(cluster, "test.hurt", "w:2")

@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import signal
+import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,8 +14,8 @@ from typing import Any
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
-from pyarrow.fs import FileSelector
 from pyiceberg.avro.file import AvroFile
+from pyiceberg.io.pyarrow import PyArrowFileIO
 
 from dev_cluster import DevCluster, dev_cluster, eventually
 from follower import Page, read
@@ -44,29 +45,22 @@ def write(cluster: DevCluster, write_id: str, rows: list[dict[str, Any]]) -> Any
     return eventually(attempt, f"write {write_id}", 120)
 
 
+def decoded(key: str, data: bytes) -> str:
+    text = key + data.decode("latin-1")
+    if data.startswith(b"PAR1"):
+        text += str(pq.read_table(io.BytesIO(data)).to_pydict())
+    elif key.endswith(".avro"):
+        with tempfile.NamedTemporaryFile() as copy:
+            Path(copy.name).write_bytes(data)
+            with AvroFile[Any](PyArrowFileIO().new_input(copy.name)) as records:
+                text += str(list(records))
+    return text
+
+
 def holders(cluster: DevCluster) -> list[str]:
     """Every object that has the robot's name or its secret, once it is decoded."""
-    store, files = cluster.filesystem(), cluster.catalog().load_table(TABLE).io
-    found = []
-    for entry in store.get_file_info(FileSelector(cluster.store["bucket"], recursive=True)):
-        if not entry.is_file:
-            continue
-        try:
-            data = store.open_input_stream(entry.path).read()
-            text = entry.path + data.decode("latin-1")
-            if data.startswith(b"PAR1"):
-                text += str(pq.read_table(io.BytesIO(data)).to_pydict())
-            elif entry.path.endswith(".avro"):
-                with AvroFile[Any](files.new_input(f"s3://{entry.path}")) as records:
-                    text += str(list(records))
-        except OSError:
-            # Only an object that has been deleted or replaced meanwhile may fail to be read.
-            if store.get_file_info(entry.path).is_file and entry.extension in ("parquet", "avro"):
-                raise
-            continue
-        if ROBOT in text or SECRET in text:
-            found.append(entry.path)
-    return found
+    texts = {key: decoded(key, data) for key, data in cluster.objects().items()}
+    return [f"/{key}" for key, text in texts.items() if ROBOT in text or SECRET in text]
 
 
 def follow(cluster: DevCluster, bucket: int) -> Page:

@@ -18,8 +18,7 @@ import all_types
 import firth
 from dev_cluster import DevCluster, dev_cluster, eventually
 from follower import ARROW, read, read_from_any
-from test_backup import keys
-from test_damage import get, put
+from test_damage import put
 
 SCHEMA = pa.schema([("robot", pa.string()), ("n", pa.int32())])
 
@@ -201,8 +200,8 @@ def test_a_key_keeps_its_order_through_a_doubling_that_an_earlier_release_made(
 
         node = cluster.nodes[0]
         node.stop()
-        (key,) = (key for key in keys(cluster) if key.startswith("catalog/tables/"))
-        head = json.loads(get(cluster, key))
+        (key,) = (key for key in cluster.list_keys() if key.startswith("catalog/tables/"))
+        head = json.loads(cluster.get(key))
         del head["table"]["progress"]["starts"], head["crc32c"]
         put(cluster, key, json.dumps(head).encode())
 

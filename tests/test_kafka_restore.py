@@ -9,8 +9,7 @@ from typing import Any
 import confluent_kafka as kafka
 
 from dev_cluster import dev_cluster, eventually
-from test_backup import keys, put_back
-from test_damage import get
+from test_backup import put_back, take_backup
 from test_kafka_consumers import consuming
 from test_kafka_groups import KINDS, connection, member, poll_until, read_up_to
 
@@ -38,7 +37,7 @@ def test_no_client_goes_on_from_an_undone_past(tmp_path: Path) -> None:
         port = int(node.http.rpartition(":")[2])
         cluster.read(TABLE, 2)
         node.stop()
-        backup = {key: get(cluster, key) for key in keys(cluster)}
+        backup = take_backup(cluster)
         with cluster.serving(node.name, port, node.kafka):
             assert not failures(producer, range(2, 5))
             strict = clients.enter_context(consuming(cluster, TABLE, 1))
@@ -64,7 +63,7 @@ def test_a_producer_leaves_the_partitions_of_an_undone_doubling(tmp_path: Path) 
         node = cluster.nodes[0]
         port = int(node.http.rpartition(":")[2])
         node.stop()
-        backup = {key: get(cluster, key) for key in keys(cluster)}
+        backup = take_backup(cluster)
 
         def partitions_of_some_keys() -> set[int | None]:
             found: set[int | None] = set()

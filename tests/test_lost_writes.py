@@ -7,8 +7,7 @@ import pytest
 
 import firth
 from dev_cluster import dev_cluster
-from test_backup import keys, put_back
-from test_damage import get
+from test_backup import put_back, take_backup
 
 TABLE = "test.lost"
 ROWS = [{"robot": f"r{n}"} for n in range(40)]
@@ -35,7 +34,7 @@ def test_exactly_the_writers_that_lost_writes_say_so_once(tmp_path: Path) -> Non
         node = cluster.nodes[0]
         port = int(node.http.rpartition(":")[2])
         node.stop()
-        backup = {key: get(cluster, key) for key in keys(cluster)}
+        backup = take_backup(cluster)
         with cluster.serving(node.name, port):
             losing.write(ROWS[0]).result()
             repeating.write(ROWS, id="lost:1").result()

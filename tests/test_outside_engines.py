@@ -75,8 +75,7 @@ def numbers(cluster: DevCluster, table: str, rows: int) -> list[int]:
 
 
 def hold_of(cluster: DevCluster, table: str) -> Any:
-    key = f"{cluster.store['bucket']}/catalog/tables/{table.replace('.', '/')}"
-    return json.loads(cluster.filesystem().open_input_file(key).read())["table"]["hold"]
+    return json.loads(cluster.get(f"catalog/tables/{table.replace('.', '/')}"))["table"]["hold"]
 
 
 def test_pyiceberg_appends_and_deletes_while_rows_stream(cluster: DevCluster, table: str) -> None:

@@ -8,8 +8,7 @@ import confluent_kafka as kafka
 
 import firth
 from dev_cluster import dev_cluster, eventually
-from test_backup import keys, put_back
-from test_damage import get
+from test_backup import put_back, take_backup
 
 TABLE = "fleet.events"
 SETTINGS = {"FIRTH_TOKEN_SECRET": "a secret that is long enough for a test"}
@@ -35,7 +34,7 @@ def test_clients_wait_until_the_lost_revocations_are_made_again(tmp_path: Path) 
         node = cluster.nodes[0]
         serving = node.name, int(node.http.rpartition(":")[2]), node.kafka, SETTINGS
         node.stop()
-        backup = {key: get(cluster, key) for key in keys(cluster)}
+        backup = take_backup(cluster)
         with cluster.serving(*serving):
             cluster.firth("revoke", "subject", "thief", "--token", admin)
             cluster.nodes[0].stop()  # A killed node's last put could land in the restored store.
