@@ -34,3 +34,12 @@ Each ran on four cores that other tests kept busy. So few runs rule out only rac
 - **Refused heads.** A rewrite had cut `noNodeGivesWay…` from six seeds to three, and added a second table whose commits went on. The six seeds are back, and so is the story with one table in which no head can be written. Both pass.
 - **`ReportRoomTest`** followed a real change of the limit. It now also tries one column more than fits.
 - **`Checks.replaced`** stays. Only stories that have planted a record call it, and the next move is held to the same rule, from the planted record.
+
+## A later reading
+
+**Commits after a stall.** A node that has just been stalled refuses commits with 409, and asks for them again. The Python tests' catalog did so, but the Java tests' `TestCluster` and `KafkaCluster` failed. They now send that commit again. This was found by reading, and was not seen to fail.
+
+Two leads were neither reproduced nor changed:
+
+- `test_garbage.py` reads every snapshot of one load while the grace period is 4 s, so a longer stall can lose it a file.
+- The test of Spark's hold in `test_outside_engines.py` looks just after `DELETE`. It would fail if that statement's report of its scan could arrive after its commit.

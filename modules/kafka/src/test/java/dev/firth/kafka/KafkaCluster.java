@@ -185,9 +185,17 @@ public final class KafkaCluster implements AutoCloseable {
     HttpResponse<String> answer;
     do {
       answer = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
-    } while (answer.statusCode() == 429 || answer.statusCode() == 503);
+    } while (asksForRetry(answer));
     assertThat(answer.statusCode()).as(answer.body()).isBetween(200, 299);
     return answer.body();
+  }
+
+  /** A node that a busy machine has stalled refuses commits with 409 for a while. */
+  private static boolean asksForRetry(HttpResponse<String> answer) {
+    int status = answer.statusCode();
+    return status == 429
+        || status == 503
+        || (status == 409 && answer.body().contains("was held up"));
   }
 
   /** Delays the answers to puts of log segments. The result completes once one has been stored. */

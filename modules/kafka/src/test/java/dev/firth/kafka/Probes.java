@@ -5,13 +5,19 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 
 /** Looks at a node in ways that no stock client does. */
 public final class Probes {
+  /** The answers to a Produce after which a client sends the same batch again. */
+  public static final List<Errors> RETRIED =
+      List.of(Errors.REQUEST_TIMED_OUT, Errors.NOT_LEADER_OR_FOLLOWER);
+
   private Probes() {}
 
   /** Sends one request, and returns its header. */

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Named.named;
 
+import com.sun.management.ThreadMXBean;
 import dev.firth.kafka.metadata.TableLookups;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -41,6 +43,7 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -62,6 +65,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Requests that name many topics or partitions. */
 @Timeout(120)
 class WideRequestsTest {
+  private final Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
   private final KafkaCluster cluster;
   private final List<Socket> sockets = new ArrayList<>();
   private final Set<String> asked = ConcurrentHashMap.newKeySet();
@@ -162,6 +166,43 @@ class WideRequestsTest {
 
   @Test
   void absentPartitionsAreRefusedBesideOneThatIsTaken() throws Exception {
+    createTableOfOneBucket();
+
+    assertThat(answersInTime(produce(topic("test.known", IntStream.range(-1, 2_000).toArray()))))
+        .hasSize(2_001)
+        .allSatisfy(
+            each ->
+                assertThat(Errors.forCode(each.errorCode()))
+                    .isEqualTo(
+                        each.index() == 0 ? Errors.NONE : Errors.UNKNOWN_TOPIC_OR_PARTITION));
+  }
+
+  /** Allocated bytes stand for the work. Loading classes and timeouts only add to them. */
+  @Test
+  void refusingAbsentPartitionsTakesLittleWork() throws Exception {
+    createTableOfOneBucket();
+    int partitions = 2_000;
+    var request = produce(topic("test.known", IntStream.range(100, 100 + partitions).toArray()));
+    long least = Long.MAX_VALUE;
+    for (int run = 0; run < 5; run++) {
+      long before = allocatedByIoThreads();
+      assertThat(answersInTime(request)).hasSize(partitions);
+      least = Math.min(least, allocatedByIoThreads() - before);
+    }
+
+    // It takes 3,600 bytes, or 4,700 with 64-bit references. Unshared checks take 6,800.
+    assertThat(least / partitions).isBetween(1L, 5_500L);
+  }
+
+  private long allocatedByIoThreads() {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("io-") && !earlierThreads.contains(thread))
+        .mapToLong(thread -> threads.getThreadAllocatedBytes(thread.threadId()))
+        .sum();
+  }
+
+  private void createTableOfOneBucket() {
     cluster.createTable(
         "test.known",
         "n int",
@@ -174,17 +215,16 @@ class WideRequestsTest {
             "1",
             "firth.kafka.value",
             "raw"));
-    var request = produce(topic("test.known", IntStream.range(-1, 2_000).toArray()));
+  }
 
-    var answer = (ProduceResponseData) Probes.ask(connect(), request);
-
-    assertThat(answer.responses().iterator().next().partitionResponses())
-        .hasSize(2_001)
-        .allSatisfy(
-            each ->
-                assertThat(Errors.forCode(each.errorCode()))
-                    .isEqualTo(
-                        each.index() == 0 ? Errors.NONE : Errors.UNKNOWN_TOPIC_OR_PARTITION));
+  /** Sends the request again if a node that was held up asks for that. */
+  private List<PartitionProduceResponse> answersInTime(AbstractRequest produce) throws IOException {
+    var response = (ProduceResponseData) Probes.ask(connect(), produce);
+    var answers = response.responses().iterator().next().partitionResponses();
+    return answers.stream()
+            .anyMatch(each -> Probes.RETRIED.contains(Errors.forCode(each.errorCode())))
+        ? answersInTime(produce)
+        : answers;
   }
 
   private void hangLookups(Runnable afterEach) {

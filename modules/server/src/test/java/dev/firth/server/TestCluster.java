@@ -234,10 +234,20 @@ final class TestCluster implements AutoCloseable {
     var update = Map.of("action", "set-properties", "updates", properties);
     byte[] commit = Json.write(Map.of("requirements", List.of(), "updates", List.of(update)));
     String path = "/iceberg/v1/namespaces/" + namespace + "/tables/" + table;
-    Reply reply = sendAsNode("POST", path, new String(commit, UTF_8));
+    Reply reply = commit(path, new String(commit, UTF_8));
     if (reply.status() != 200) {
       throw new IllegalStateException(reply.text());
     }
+  }
+
+  /** Sends it again if a node that a busy machine has stalled asks for that. */
+  private Reply commit(String path, String body) throws Exception {
+    Reply reply = sendAsNode("POST", path, body);
+    for (int tries = 0; tries < 300 && reply.text().contains("was held up"); tries++) {
+      Thread.sleep(100);
+      reply = sendAsNode("POST", path, body);
+    }
+    return reply;
   }
 
   Reply sendAsNode(String method, String path, String body) throws Exception {
@@ -252,8 +262,7 @@ final class TestCluster implements AutoCloseable {
         sendAsNode("GET", "/api/tables/" + namespace + "." + table, "").json().get("schema");
     change.accept(schema);
     Reply reply =
-        sendAsNode(
-            "POST",
+        commit(
             path,
             """
             {"requirements": [], "updates": [{"action": "add-schema", "schema": %s},

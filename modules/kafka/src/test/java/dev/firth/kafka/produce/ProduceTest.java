@@ -1,5 +1,6 @@
 package dev.firth.kafka.produce;
 
+import static dev.firth.kafka.Probes.RETRIED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,8 +50,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ProduceTest {
   private static final short VERSION = 9;
   private static final Map<String, String> BY_PRODUCER = Map.of("firth.bucketing", "producer");
-  private static final List<Errors> RETRIED =
-      List.of(Errors.REQUEST_TIMED_OUT, Errors.NOT_LEADER_OR_FOLLOWER);
   private static KafkaCluster cluster;
 
   @BeforeAll
