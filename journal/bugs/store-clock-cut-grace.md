@@ -17,3 +17,11 @@
 **Test:** `StoreClockTest`. Three of its four cases with a step failed before.
 
 **Not covered.** A node that has no reading from before a step ahead, or that first sees an older object after its next reading, takes the step for time that has passed. A case of `StoreClockTest` shows that, and is expected to fail.
+
+## An attempt to cover that
+
+To such a node, a step looks just like time that has passed, unless it trusts its own time of day, which [was a bug too](clock-step-cut-grace.md). So we tried counting every age from the node's first sight of the object.
+The marked case then passed, but `oldObjectsAreDueAtOnceOnANewNodeAndShareAReading` failed: a cluster that restarts within each grace period would delete nothing.
+Three cases of `ErasedInputsTest` failed too. By reading, that is because an erasure judges old lists of inputs with a new `StoreClock`, so it left them. We took the change out again.
+
+Not tried: counting from first sight only for trash and purges. Each restart would then delay erasures by up to a grace period.
