@@ -146,7 +146,6 @@ def test_a_refused_frame_is_listed_with_nan_beside_a_number_that_is_no_float(
     assert pa.table(write.rows)["more"].to_pylist() == [[number, None]]
 
 
-@pytest.mark.xfail(strict=True, raises=pa.ArrowException, reason="pyarrow cannot read it back")
 def test_a_binned_frame_that_the_last_release_spooled_is_listed_as_refused(
     client: firth.Client, table: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -161,6 +160,8 @@ def test_a_binned_frame_that_the_last_release_spooled_is_listed_as_refused(
         writer.flush()
 
     assert [write.id for write in writer.refused()] == [binned]
+    (write,) = writer.refused()
+    assert pa.table(write.rows)["bin"].to_pylist() == [{"left": 0.0, "right": 2.0}]
 
 
 def test_a_stored_frame_is_not_refused_once_a_new_column_gives_its_nan_another_meaning(

@@ -21,3 +21,13 @@ The owner also found every row's partition on its main loop, to charge the share
 **Cost:** about 100 bytes for each partition of a flush, where there were none. A table takes about one write of over 250,000 runs for each flush.
 
 **Test:** `InterleavedPartitionsTest` encodes 4 million rows in turn over 2 and 5,000 partitions, in a heap of 100 MB. Both failed before the fix. `ShareCostTest` has the charge.
+
+## The same write got its owner replaced
+
+**Cause.** One thread reads all the shares that peers forward, and it checked their rows too. On three nodes that shared three cores, the kernel's counts showed that thread busy for the 9 s before the owner was frozen. Its peers' pings went unanswered, so they took it for isolated. Our first guesses, pauses of the collector and a starved I/O thread, were wrong.
+
+**Fix.** A peer's share of over 100,000 rows is checked on the pool, and its table's later shares wait behind it.
+
+**Cost:** a copy of such a share, and its wait for the pool.
+
+**Test:** `LongChecksTest`.

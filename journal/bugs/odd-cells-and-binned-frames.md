@@ -10,7 +10,7 @@
 
 **Cost:** one more parse of each spooled frame's headers, which was not measured.
 
-Such a frame that 0.4.0 spooled stays unreadable, and `refused()` still raises at its file. `test_a_binned_frame_that_the_last_release_spooled_is_listed_as_refused` is expected to fail.
-Listing it with no rows was turned down, since a program that writes refused rows again would then delete the only copy. Changing the stored schema's bytes until pyarrow reads them was not tried.
+Such a frame that 0.4.0 spooled was never sent, and `refused()` raised at its file. If a frame cannot be read, the spool now hides the name of the intervals' type from pyarrow, which then gives their plain values. `test_a_binned_frame_that_the_last_release_spooled_is_listed_as_refused` shows it.
+Listing it with no rows was turned down, since a program that writes refused rows again would then delete the only copy.
 
 **Tests,** which fail without the fixes: `test_cells_that_pyarrow_would_misread_are_refused` and `test_a_spool_takes_only_what_it_can_read_back`.

@@ -15,6 +15,7 @@ from firth._values import plain
 from firth._write import as_one_batch
 
 _DICTS, _ARROW = b"d", b"a"
+_INTERVAL = b"\x0f\0\0\0pandas.interval\0"  # As a string of FlatBuffers, with its length.
 _PICKLE_PROTOCOL = 5
 _CLASSES = {
     (kind.__module__, kind.__name__): kind
@@ -50,8 +51,19 @@ def decode(data: bytes) -> tuple[str, pa.Table | list[Any]]:
     end = data.index(b"\0")
     write_id, kind, body = data[:end].decode(), data[end + 1 : end + 2], data[end + 2 :]
     if kind == _ARROW:
-        return write_id, pa.ipc.open_stream(body).read_all()
+        return write_id, _read_frame(body)
     return write_id, _ValuesOnly(io.BytesIO(body)).load()
+
+
+def _read_frame(stream: bytes) -> pa.Table:
+    try:
+        return pa.ipc.open_stream(stream).read_all()
+    except pa.ArrowInvalid:
+        # 0.4.0 stored categories of intervals. If their type has a name that pyarrow does not know,
+        # it reads their plain values. The schema is the stream's first message.
+        end = 8 + int.from_bytes(stream[4:8], "little")
+        schema = stream[:end].replace(_INTERVAL, _INTERVAL.upper())
+        return pa.ipc.open_stream(schema + stream[end:]).read_all()
 
 
 class _ValuesOnly(pickle.Unpickler):

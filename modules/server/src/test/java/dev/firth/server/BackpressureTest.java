@@ -54,7 +54,8 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node's HTTP and Flight ports, before an owner whose answers the test gives by hand. */
 @Timeout(60)
@@ -177,22 +178,26 @@ class BackpressureTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Later batches do not wait for an empty one",
-      withExceptions = AssertionError.class)
-  void anEmptyBatchIsJudgedBeforeTheRowsThatFollowItUnderItsId() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void anEmptyBatchIsJudgedBeforeTheRowsThatFollowItUnderItsId(
+      boolean wasUsed, boolean rowsAnsweredFirst) throws Exception {
     try (FlightWriter writer = new FlightWriter(port + 1, null, null, "a.t", "robot")) {
       writer.send("r:1");
       writer.send("r:1", "r");
 
       Arrival question = arrivals.take();
-      assertThat(arrivals.poll(30_000, MILLISECONDS)).isNull();
-      Answer unused = new Answer.Refusal(ErrorCode.STALE_REVISION, "The ID is new");
-      loop.execute(() -> question.callback().accept(unused));
-      answerNext(Share.class, ack(false));
+      Arrival rows = arrivals.take();
+      Answer used = new Answer.Refusal(ErrorCode.ID_REUSED, "The ID is used by now");
+      List<Runnable> answers =
+          List.of(
+              () -> question.callback().accept(used),
+              () ->
+                  rows.callback()
+                      .accept(new Answer.Ack(0, 1, 0, 1, wasUsed, Answer.Ack.UNNAMED_OWNER)));
+      (rowsAnsweredFirst ? answers.reversed() : answers).forEach(loop::execute);
 
-      assertThat(writer.read().get("parts")).isEmpty();
+      assertThat(writer.read().at("/error/code").asText()).isEqualTo(wasUsed ? "id_reused" : "");
       assertThat(writer.read().get("parts")).hasSize(1);
     }
   }

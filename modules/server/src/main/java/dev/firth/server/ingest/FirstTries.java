@@ -126,10 +126,14 @@ public final class FirstTries {
   }
 
   private CompletableFuture<Answer> ask(WriteId id, Target target, int rowCount, Executor io) {
+    return intake.submit(question(id, target, rowCount).share(Place.ALONE), io);
+  }
+
+  /** A comparison of empty rows. It writes nothing, and is turned back if its ID is unused. */
+  public static Write question(WriteId id, Target target, int rowCount) {
     ByteBuffer rows = Conversion.emptyRows(target.schema(), rowCount);
-    Write question =
-        new Write(target, id.text(), Write.SPREAD, rowCount, rows, Basis.Claim.REPEAT, List.of());
-    return intake.submit(question.share(Place.ALONE), io);
+    return new Write(
+        target, id.text(), Write.SPREAD, rowCount, rows, Basis.Claim.REPEAT, List.of());
   }
 
   /** The ways in which the table may have read a write while it had the schema. */

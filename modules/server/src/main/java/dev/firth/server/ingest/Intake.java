@@ -139,6 +139,11 @@ public final class Intake {
         && refusal.code() == ErrorCode.OVERLOADED;
   }
 
+  /** Runs a long check of encoded rows on the pool, in its table's turn. */
+  public <T> CompletableFuture<T> check(TableName table, Callable<T> check, Executor io) {
+    return Futures.callOn(task -> parse(table, task), check).whenCompleteAsync((_, _) -> {}, io);
+  }
+
   /** Runs a conversion in its table's turn. The future completes on the pool. */
   <T> CompletableFuture<T> onPool(TableName table, int bodyBytes, Callable<T> conversion) {
     return Futures.callOn(

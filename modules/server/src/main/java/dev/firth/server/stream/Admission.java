@@ -31,6 +31,12 @@ import org.jspecify.annotations.Nullable;
 final class Admission {
   private static final int SHARE_OVERHEAD_BYTES = 1024;
 
+  /**
+   * A peer's share of more rows is checked on a pool. Millions take seconds, and peers replace a
+   * node whose thread leaves their pings unanswered for that long.
+   */
+  private static final int INLINE_ROWS = 100_000;
+
   /** {@code checked} is null for typed JSON, which is converted only once it is first in line. */
   private record Held(
       Share share,
@@ -92,6 +98,7 @@ final class Admission {
     Target target = latest(share.table());
     if (target == null
         || !CheckedShare.canCheck(share, target)
+        || takesLongToCheck(share)
         || (held != null && held.containsKey(share.table().name()))) {
       hold(share, tag, false);
       return;
@@ -166,6 +173,16 @@ final class Admission {
         : CheckedShare.fromClient(share, target);
   }
 
+  private boolean takesLongToCheck(Share share) {
+    return forwarded && share.basis().checked() && share.rowCount() > INLINE_ROWS;
+  }
+
+  private CompletableFuture<CheckedShare> checkHeld(Share share, Target target) {
+    return takesLongToCheck(share)
+        ? server.intake.check(share.table().name(), () -> check(share, target), server.thread)
+        : CompletableFuture.completedFuture(check(share, target));
+  }
+
   private void submit(CheckedShare checked, int tag) {
     Share share = checked.share();
     caller.requireOwnRows(checked.schema(), share.rows(), share.rowCount());
@@ -200,7 +217,7 @@ final class Admission {
                 : releasing(
                     name,
                     load(kept.table(), found -> !afresh && CheckedShare.canCheck(kept, found))
-                        .thenApply(target -> check(kept, target)))));
+                        .thenCompose(target -> checkHeld(kept, target)))));
     release(name);
   }
 

@@ -130,10 +130,11 @@ final class StreamConnection implements Link.Reader {
     if (frame.take(in)) {
       partial = null;
       ByteBuf whole = frame.join();
+      // A share that must wait claims its bytes anew, and a small node cannot count them twice.
+      frame.release();
       serve(whole.nioBuffer().position(Frames.LENGTH_BYTES).slice(), frame.refusal());
       server.relay.count(whole.writerIndex());
       server.relay.release(whole::release);
-      frame.release();
     }
   }
 

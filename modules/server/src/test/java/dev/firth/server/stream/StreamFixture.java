@@ -31,6 +31,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -52,13 +53,17 @@ abstract class StreamFixture {
   final EmbeddedChannel channel = connect(Caller.UNRESTRICTED);
 
   final Intake newIntake() {
+    return newIntake(loop);
+  }
+
+  final Intake newIntake(Executor parsers) {
     return new Intake(
         loop,
         writes,
         () -> {
           throw new AssertionError("No test adds columns");
         },
-        loop,
+        parsers,
         budget);
   }
 
