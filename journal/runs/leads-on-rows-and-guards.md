@@ -38,4 +38,4 @@ The nine cases of spools and that of the age of invisible rows held. So did the 
 Of 21 older cases of stuck tables, stalled nodes and tokens, 18 held while two ran at once. The cases of balancing and of lists of nulls then held alone.
 
 **One failed three times of three, twice with the cores to itself.** Three nodes of 4g took a write of 11 million rows whose partition alternates, and one node was replaced, as no other could reach it. Another table's writes waited at most 8.2 s.
-The case is meant for four cores, but it had [held twice on three](every-http-route-in-a-stall.md). Samples of the protocol and I/O threads showed no long task. The cause was not found, so it has no test. It is not new: on the same cores, 0.4.0 had two nodes replaced in one run, and another run was cut off after 70 s.
+The case is meant for four cores, but it had [held twice on three](every-http-route-in-a-stall.md). Samples of the protocol and I/O threads showed no long task. The cause was [found later](../bugs/interleaved-partitions.md). It is not new: on the same cores, 0.4.0 had two nodes replaced in one run, and another run was cut off after 70 s.
