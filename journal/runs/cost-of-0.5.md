@@ -16,6 +16,22 @@
 The first run does not count: the VM waited 120 s for its host's CPUs. Against the other two, the nodes take about 4% more CPU, and the p99 of acknowledgements is about 0.2 s longer. Neither was traced to a change.
 Rows are visible 0.17 s later, and there are a fifth more gets. [Serving a version only after its mark](../bugs/served-before-its-mark.md) explains the delay, and probably the gets.
 
+## The fleet again, near the release
+
+The same, with a5b9377a, on another VM. Every promise held in all six runs, and the import took 10.7 to 12.6 s.
+
+| Turn | Build | MB/s | Node cores | MB/s per core | Ack: median, p99, longest | Visible: median, p99, longest | Puts, gets a second |
+|---|---|---|---|---|---|---|---|
+| 1 | 0.4.0 | 1,484 | 13.17 | 112.7 | 0.33, 1.32, 2.39 s | 1.72, 3.57, 5.11 s | 791, 1,634 |
+| 1 | a5b9377a | 1,498 | 13.42 | 111.6 | 0.41, 1.64, 3.64 s | 1.92, 3.86, 5.28 s | 801, 2,068 |
+| 2 | 0.4.0 | 1,504 | 13.32 | 112.9 | 0.51, 2.97, 7.09 s | 1.77, 3.62, 5.14 s | 798, 1,632 |
+| 2 | a5b9377a | 1,499 | 13.18 | 113.7 | 0.32, 1.40, 3.05 s | 1.82, 3.70, 5.15 s | 801, 2,028 |
+| 3 | 0.4.0 | 1,499 | 13.83 | 108.4 | 0.35, 1.91, 4.13 s | 1.72, 3.57, 5.35 s | 800, 1,684 |
+| 3 | a5b9377a | 1,499 | 13.57 | 110.4 | 0.38, 2.72, 5.76 s | 1.89, 3.81, 5.61 s | 811, 2,117 |
+
+The second and third lines do not count, as the nodes waited longer for a core than they ran. Both builds were slower than on the first VM, and kept 28 to 29 of its cores busy.
+CPU and acknowledgements differ by less than the runs do. Two costs show in every turn: rows are visible 0.1 to 0.2 s later, and there are a quarter more gets.
+
 ## Other costs
 
 These were measured by those who made each fix, on a busy machine. Each entry has its method.
@@ -29,4 +45,4 @@ These were measured by those who made each fix, on a busy machine. Each entry ha
 | [A whole hash for each Kafka batch](../bugs/reused-sequence-passed-for-a-retry.md) | Two log entries a batch. Speed was not measured. |
 | [Complete lists of groups](../bugs/group-list-during-stalls.md) | With a pause every 8 s, 790 of 1,139 lists failed, against 12 of 1,224 |
 
-No other workload was timed, so the manual's other figures are still those of 0.4.0.
+Only [`fleet-kill`](fleet-kill-beside-0.4.md) was also timed in turn with 0.4.0.

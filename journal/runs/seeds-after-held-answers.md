@@ -10,7 +10,7 @@ These ran at 7509dda8.
 No write was lost, doubled, reordered or committed in part.
 
 **Seed -30000786 misses the 15 s, and is open.** One of three nodes is cut from the store, and its buckets have new owners 3.8 s later. Other writes of several keys are then acknowledged at once, but one stream's backlog is not.
-That stream also has repeats of old writes, the nodes have 20 kB for write IDs, and its client sends everything again after each 2.5 s without an answer. We guess that the repeats' lookups hold it up, and did not trace it further.
+That stream also has repeats of old writes, the nodes have 20 kB for write IDs, and its client sends everything again after each 2.5 s without an answer. [The repeats' lookups hold it up](../bugs/old-repeats-hold-up-a-stream.md).
 `KnownMissesTest.aStreamsBacklogIsTakenInTimeAfterOneNodeLosesTheStore` runs that seed, and is expected to fail.
 
 **Two more weaknesses of the simulation.**

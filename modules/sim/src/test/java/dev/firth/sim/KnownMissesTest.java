@@ -63,7 +63,7 @@ final class KnownMissesTest {
 
   @Test
   @ExpectedToFail(
-      value = "Not traced: see journal/runs/seeds-after-held-answers.md",
+      value = "The stream waits behind old repeats, whose digests are read 64 at a time",
       withExceptions = KnownMiss.class)
   void aStreamsBacklogIsTakenInTimeAfterOneNodeLosesTheStore() {
     KnownMiss.assertNoneIn(1, _ -> missesTheFifteenSeconds(-30_000_786));
