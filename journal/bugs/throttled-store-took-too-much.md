@@ -41,4 +41,4 @@ The third row was the best, and we did not keep it. By our arithmetic, a store t
 
 **Cost:** on a store that throttles, a node takes about 2.5 s to treble the number of tables that it writes to.
 
-**Test:** `ThrottledStoreStoriesTest`. Without the fix, its rows took 28 to 33 s. Its `everyTableGetsATurnInTimeOnAStoreThatTakesHalf` is expected to fail.
+**Test:** `ThrottledStoreStoriesTest`. Without the fix, its rows took 28 to 33 s. Its `writesAreTakenInTimeOnAStoreThatTakesHalf` is expected to fail.

@@ -42,9 +42,9 @@ final class ThrottledStoreStoriesTest {
 
   @Test
   @ExpectedToFail(
-      value = "Writes wait while the earlier commits are paid, and then for their turn",
+      value = "The limit on a node's commits goes by its CPU, and not by the store",
       withExceptions = AssertionFailedError.class)
-  void everyTableGetsATurnInTimeOnAStoreThatTakesHalf() {
+  void writesAreTakenInTimeOnAStoreThatTakesHalf() {
     Story story = new Story(1, 1);
     TimedWriters writers = writeToFortyTables(story);
     story.faults.throttlePuts(100, 60_000);
