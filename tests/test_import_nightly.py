@@ -298,7 +298,6 @@ def test_a_log_that_grew_and_was_rotated_is_not_loaded_whole_again(
     assert numbers(cluster, table) == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, reason="A file that has grown is known only by its inode")
 def test_nor_is_one_that_was_rotated_by_copy_and_truncate(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
@@ -310,6 +309,23 @@ def test_nor_is_one_that_was_rotated_by_copy_and_truncate(
     log.write_text("")
 
     assert "--allow-copies" in refusal(cluster, *nightly)
+
+    (tmp_path / "app-1.csv").write_text("n\n5000\n")
+    cluster.firth(*nightly)
+    assert numbers(cluster, table) == list(range(5001))
+
+
+def test_a_used_id_refuses_other_inputs_after_an_erasure(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    arrive(tmp_path, 0, 1, 2)
+    replace = "import", table, "--replace", f"--id={table}"
+    cluster.firth(*replace, str(tmp_path))
+    cluster.firth("erase", table, "--where", "n=2")
+
+    assert "An erasure has removed" in refusal(cluster, *replace, str(tmp_path / "0.csv"))
+    assert "already closed" in cluster.firth(*replace, str(tmp_path)).stderr
+    assert numbers(cluster, table) == [0, 1]
 
 
 def test_copies_that_arrive_for_one_run_stop_it_too(

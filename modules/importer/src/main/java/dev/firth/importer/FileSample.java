@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bytes a digest of its first and last 4 KB, or null if it is empty
  * @param inode its inode and when that was made, or null if it is empty or they are not known
+ * @param lengths the aliases by which it is found at the start of a longer file
  */
-record FileSample(InputFile file, @Nullable String bytes, @Nullable String inode) {
-  private static final int END_BYTES = 4096;
+record FileSample(
+    InputFile file, @Nullable String bytes, @Nullable String inode, List<String> lengths) {
   private static final int READERS = 64;
 
   static List<FileSample> of(List<InputFile> files, Inputs inputs) throws IOException {
@@ -35,11 +36,18 @@ record FileSample(InputFile file, @Nullable String bytes, @Nullable String inode
         READERS,
         first -> {
           for (int i = first; i < samples.length; i += READERS) {
-            InputFile file = files.get(i);
-            samples[i] = new FileSample(file, bytesOf(file, inputs), inodeOf(file));
+            samples[i] = of(files.get(i), inputs);
           }
         });
     return List.of(samples);
+  }
+
+  private static FileSample of(InputFile file, Inputs inputs) throws IOException {
+    if (file.size() == 0) {
+      return new FileSample(file, null, null, List.of());
+    }
+    Prefixes prefixes = new Prefixes(file, inputs);
+    return new FileSample(file, prefixes.sample(file.size()), inodeOf(file), prefixes.remembered());
   }
 
   /** The files for a plan that lets copies pass. */
@@ -76,7 +84,7 @@ record FileSample(InputFile file, @Nullable String bytes, @Nullable String inode
   InputFile knownBy(List<String> own) {
     return file.withAliases(
         own,
-        Stream.of(moved(true), moved(false), origins(), copied(false))
+        Stream.of(moved(true), moved(false), origins(), copied(false), lengths)
             .flatMap(List::stream)
             .distinct()
             .filter(alias -> !own.contains(alias))
@@ -88,26 +96,17 @@ record FileSample(InputFile file, @Nullable String bytes, @Nullable String inode
   }
 
   private List<String> alias(@Nullable String identity, boolean sameFolders) {
-    if (identity == null) {
-      return List.of();
-    }
+    return identity == null ? List.of() : List.of(alias(file, identity, sameFolders));
+  }
+
+  static String alias(InputFile file, String identity, boolean sameFolders) {
     String folders =
         Inputs.COLUMN_FOLDER
             .matcher(sameFolders ? file.uri() : "")
             .results()
             .map(MatchResult::group)
             .collect(Collectors.joining());
-    return List.of(digest((identity + folders).getBytes(UTF_8)));
-  }
-
-  private static @Nullable String bytesOf(InputFile file, Inputs inputs) throws IOException {
-    if (file.size() == 0) {
-      return null;
-    }
-    String start = digest(inputs.read(file, 0, END_BYTES));
-    return file.size() <= END_BYTES
-        ? start
-        : start + digest(inputs.read(file, file.size() - END_BYTES, END_BYTES));
+    return digest((identity + folders).getBytes(UTF_8));
   }
 
   /**
@@ -126,7 +125,7 @@ record FileSample(InputFile file, @Nullable String bytes, @Nullable String inode
   }
 
   /** It is short, since a plan may have millions. */
-  private static String digest(byte[] content) {
+  static String digest(byte[] content) {
     UUID hash = UUID.nameUUIDFromBytes(content);
     ByteBuffer bits = ByteBuffer.allocate(Long.BYTES + Integer.BYTES);
     bits.putLong(hash.getMostSignificantBits()).putInt((int) hash.getLeastSignificantBits());

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param units null in the plans of earlier releases
  * @param schemaId the table's at the time of the plan, if it existed; likewise
  * @param spellings the inputs' names that are not spelled as the table's; null up to 0.3.0
+ * @param files a digest of the inputs, which outlasts an erasure of their list; null up to 0.4.0
  */
 record JobOptions(
     int importerFormat,
@@ -38,7 +39,8 @@ record JobOptions(
     @Nullable List<Integer> columns,
     @Nullable Units units,
     @Nullable Integer schemaId,
-    @Nullable Map<String, String> spellings) {
+    @Nullable Map<String, String> spellings,
+    @Nullable String files) {
   static final int FORMAT = 1;
 
   static JobOptions of(ImportStatus status) {

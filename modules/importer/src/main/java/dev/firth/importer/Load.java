@@ -40,6 +40,10 @@ public record Load(
     return mode != Mode.PLAIN && mode != Mode.APPEND;
   }
 
+  boolean replaces() {
+    return mode == Mode.REPLACE || mode == Mode.REPLACE_PARTITIONS;
+  }
+
   /** Tells the plan of an import into a table that exists. */
   ImportPlan state(ImportPlan plan, boolean takesStreams) {
     return switch (mode) {

@@ -64,6 +64,9 @@ record NewFiles(FirthClient client, Inputs inputs, Job job) {
               .formatted(repeated.size(), job.table(), LoadedInputs.some(repeated)));
     }
     requireNoCopiesAmong(fresh);
+    if (had.imports() > 0) {
+      requireNoneGrown(fresh);
+    }
     Set<String> rowless = uris(copies);
     return fresh.stream()
         .map(
@@ -140,6 +143,28 @@ record NewFiles(FirthClient client, Inputs inputs, Job job) {
           "%d new file(s) look like copies of other new ones, such as %s and %s"
               .formatted(copies.size(), requireNonNull(originals.get(copy)).uri(), copy.uri()));
     }
+  }
+
+  private void requireNoneGrown(List<FileSample> fresh) throws IOException {
+    List<InputFile> files = fresh.stream().map(FileSample::file).toList();
+    Set<InputFile> starts = withRows(GrownFiles.among(files, inputs, this::hadAliases), fresh);
+    if (!starts.isEmpty()) {
+      InputFile start = starts.iterator().next();
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          "The first %d bytes of %s look like a file whose rows table %s has had, as in a log that grew and was copied. If so, put a file with only the later rows in its place. If all its rows are new, give --allow-copies"
+              .formatted(start.size(), start.uri(), job.table()));
+    }
+  }
+
+  /** It asks under a path that no file has, so that only the aliases count. */
+  private Set<String> hadAliases(List<String> aliases) {
+    InputFile nameless = new InputFile("/", 0, 0, null);
+    List<InputFile> asked =
+        aliases.stream().map(alias -> nameless.withAliases(List.of(alias), List.of())).toList();
+    return client.loadedFiles(job.table(), asked).loaded().stream()
+        .map(aliases::get)
+        .collect(toSet());
   }
 
   /**

@@ -262,7 +262,8 @@ public final class Planner {
             JobOptions.columnsToPin(read, existing),
             target.units(),
             existing.map(Schema::schemaId).orElse(null),
-            readers.spellings().inexact());
+            readers.spellings().inexact(),
+            digestOf(job, files));
     List<JsonNode> parts = new PinnedFiles(Parts.split(files, count, job.split())).json();
     ImportPlan plan = target.plan().withInputs(parts).withOptions(Json.MAPPER.valueToTree(options));
     return allowBadRows(
@@ -347,7 +348,10 @@ public final class Planner {
         .path("metadata");
   }
 
-  /** After an erasure, only the table can tell whether a closed import has had these files. */
+  /**
+   * After an erasure, only the plan's digest and the table can tell whether a closed import has had
+   * these files.
+   */
   private PinnedFiles pinnedBy(BulkImport bulk, Job job, List<InputFile> files) {
     try {
       return new PinnedFiles(bulk);
@@ -355,10 +359,40 @@ public final class Planner {
       if (e.code() != ErrorCode.NOT_FOUND || bulk.status().state() == ImportStatus.State.OPEN) {
         throw e;
       }
+      if (job.load().mode() != Load.Mode.NEW_FILES) {
+        requireSameDigest(bulk.status(), job, files);
+      }
       LoadedInputs had = new LoadedInputs(client, job.table(), files);
       return PinnedFiles.whole(
           had.loaded().stream().filter(file -> !had.changed().contains(file)).toList());
     }
+  }
+
+  /** That the table has had some files does not show that they once replaced its rows. */
+  private static void requireSameDigest(ImportStatus closed, Job job, List<InputFile> files) {
+    String planned = JobOptions.of(closed).files();
+    if (planned == null ? job.load().replaces() : !planned.equals(digestOf(job, files))) {
+      throw anotherJob(
+          closed,
+          "An erasure has removed its list of inputs, and these are not known to be the same");
+    }
+  }
+
+  /**
+   * Only a replacement goes by versions. Another job's files may have been mended since its plan,
+   * and to run that again under a new ID would double its rows.
+   */
+  private static String digestOf(Job job, List<InputFile> files) {
+    return digest(
+        files.stream()
+            .map(
+                file ->
+                    digest(
+                        job.load().replaces()
+                            ? Arrays.asList(file.uri(), file.size(), file.modifiedMs(), file.etag())
+                            : file.uri()))
+            .sorted()
+            .toList());
   }
 
   private ImportStatus resume(ImportStatus earlier, Job job, List<InputFile> files)
