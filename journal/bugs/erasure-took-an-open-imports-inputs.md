@@ -9,6 +9,6 @@
 **Cost.** It lists the plans twice.
 
 **Still open.** A plan that is stored between that second listing and the deletion can still lose its page. Its import fails until it is aborted, and loses no row. To close the gap, plans would have to stop sharing pages.
-The same test found that after an erasure, `--replace` under a used `--id` reports "already closed" though its inputs differ, since nothing is left to compare them with. That has had no attempt.
+The same test found [a used ID that took other inputs](import-used-id-after-an-erasure.md).
 
 **Test:** `ErasedInputsTest.anImportThatIsPlannedMeanwhileKeepsAPageThatItShares`.

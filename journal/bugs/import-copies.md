@@ -41,6 +41,6 @@ The second test of the operator's tools suspected this, and it reproduced. A loa
 
 **Cost:** one more `stat`, and 16 more bytes in the record, for each file on a disk.
 
-It still counts as new if it was copied and changed, if its disk has got another device number, or if its file system keeps no time of creation. A changed copy is the same file as a new export that begins with the same rows.
+A log that was copied, and so has another inode, has [an entry of its own](log-rotated-by-a-copy.md).
 
 **Test:** `test_a_log_that_grew_and_was_rotated_is_not_loaded_whole_again`, which fails without the fix.
