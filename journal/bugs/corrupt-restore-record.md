@@ -1,9 +1,11 @@
-# A corrupt record of a restore stops every node with a Kafka port (open)
+# A corrupt record of a restore stopped every node with a Kafka port
 
-**Found by** the test of the operator's tools. With one corrupt object under `restores/`, no node with `--kafka-port` starts. The error names it, but the manual has no way to give it up.
+**Found by** the test of the operator's tools. With one corrupt object under `restores/`, no node with `--kafka-port` started. The error named it, but the manual had no way to give it up.
 
-**Cause.** `Restores.load` needs every record. `firth mark-restored` calls it too.
+**Cause.** `Restores.load` needed every record. `firth mark-restored` and the check of followers' stamps call it too.
 
-**No fix has been tried.** By the code, deleting the record would let consumers from before that restore skip rows. A fix could take the epoch from the key, and count no offset as kept.
+**Fix.** A corrupt record's epoch comes from its key, and it stands for a backup with no rows. So consumers from before it go back to the earliest row. Ignoring the record would let them skip rows.
 
-**Test:** `DamagedRestoreTest`, which is expected to fail.
+**Cost.** The record may have named any node as running. While it is corrupt, a follower whose stamp is a node's last heartbeat gets `unavailable` until the next one, or `conflict` if that node has stopped. A record of an unknown format counts as corrupt.
+
+**Tests:** `DamagedRestoreTest`, and `StampsTest.aCorruptRecordOfARestorePutsOnlyLastHeartbeatsInDoubt`.

@@ -89,6 +89,17 @@ class StampsTest {
         .containsExactly(25L, 3L, Long.MAX_VALUE);
   }
 
+  @Test
+  void aCorruptRecordOfARestorePutsOnlyLastHeartbeatsInDoubt() {
+    loop.await(storage.put("restores/9", new byte[8]));
+    store(NodeRecord.State.LIVE, 5);
+    loop.await(stamps.require(OTHER + "-4"));
+    assertRefused(OTHER + "-5", "restores/9 is corrupt");
+    assertRefused(OTHER + "-6", "gone back");
+    store(NodeRecord.State.LIVE, 6);
+    loop.await(stamps.require(OTHER + "-5"));
+  }
+
   private CompletableFuture<Void> markRestored() {
     var roster = Map.of("format", 5, "members", List.of(new Member(OTHER, "", "", "")));
     return storage.put("roster", Json.write(roster)).thenCompose(_ -> Restores.add(loop, storage));

@@ -1,11 +1,15 @@
 package dev.firth.cluster.follow;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Liveness;
 import dev.firth.cluster.membership.StoredRoster;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
+import dev.firth.store.Blob;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.store.Stored;
@@ -15,14 +19,20 @@ import dev.firth.tables.head.Waves;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The restores of backups in a cluster's past. A restore gives offsets out again, so each begins an
@@ -30,9 +40,11 @@ import java.util.stream.Collectors;
  * recorded while no node runs. Immutable, and safe for any thread.
  */
 public final class Restores {
-  public static final Restores NONE = new Restores(List.of());
+  public static final Restores NONE = new Restores(List.of(), List.of());
 
   private static final String PREFIX = "restores/";
+  private static final Pattern KEY = Pattern.compile(PREFIX + "(1?[0-9]{1,9})");
+  private static final Logger LOG = LoggerFactory.getLogger(Restores.class);
   private static final int FORMAT = 1;
 
   /** Epochs count seconds from here, so as to exceed those that the backup has never heard of. */
@@ -49,18 +61,45 @@ public final class Restores {
       if (format != FORMAT) {
         throw new IllegalArgumentException("This Firth cannot read a restore of format " + format);
       }
+      requireNonNull(running);
+      requireNonNull(offsets);
     }
   }
 
   /** Oldest first. */
   private final List<Restore> all;
 
-  private Restores(List<Restore> all) {
+  /** The keys of the corrupt records. Each stands for a backup that had no rows. */
+  private final List<String> corrupt;
+
+  private Restores(List<Restore> all, List<String> corrupt) {
+    this.corrupt = List.copyOf(corrupt);
     this.all = all.stream().sorted(Comparator.comparingInt(Restore::epoch)).toList();
   }
 
   public static CompletableFuture<Restores> load(Storage storage) {
-    return readAll(storage, PREFIX, Restore.class, List::of).thenApply(Restores::new);
+    List<String> corrupt = new ArrayList<>();
+    return readAll(
+            storage,
+            PREFIX,
+            (key, found) -> {
+              try {
+                return List.of(Stored.require(key, found, Restore.class).value());
+              } catch (DamagedException damage) {
+                Matcher epoch = KEY.matcher(key);
+                if (!epoch.matches()) {
+                  // No restore has such a key, but a folder that a tool has copied does.
+                  return List.<Restore>of();
+                }
+                LOG.warn(
+                    "{}. Consumers from before that restore go back to the earliest row",
+                    damage.getMessage());
+                corrupt.add(key);
+                return List.of(
+                    new Restore(FORMAT, Integer.parseInt(epoch.group(1)), Set.of(), Map.of()));
+              }
+            })
+        .thenApply(all -> new Restores(all, corrupt));
   }
 
   /** Records that the store is a restored backup. Fails, and writes nothing, if a node runs. */
@@ -106,9 +145,15 @@ public final class Restores {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Whether a backup that was restored had been taken while this incarnation ran. */
-  boolean cutShort(String incarnation) {
-    return all.stream().anyMatch(restore -> restore.running().contains(incarnation));
+  /** Whether a backup that was restored may have been taken while this incarnation ran. */
+  boolean mayHaveCutShort(String incarnation) {
+    return !corrupt.isEmpty()
+        || all.stream().anyMatch(restore -> restore.running().contains(incarnation));
+  }
+
+  /** The key of a corrupt record, which may have named any incarnation as running. */
+  Optional<String> corruptKey() {
+    return corrupt.stream().findFirst();
   }
 
   private static CompletableFuture<Set<String>> requireStopped(
@@ -133,17 +178,16 @@ public final class Restores {
     return readAll(
             storage,
             Keys.HEADS,
-            Head.class,
-            head ->
-                head.visible().stream()
+            (key, found) ->
+                Stored.require(key, found, Head.class).value().visible().stream()
                     .map(table -> Map.entry(table.uuid(), table.progress().offsets()))
                     .toList())
         .thenApply(
             all -> all.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
   }
 
-  private static <R, T> CompletableFuture<List<T>> readAll(
-      Storage storage, String prefix, Class<R> type, Function<R, List<T>> keep) {
+  private static <T> CompletableFuture<List<T>> readAll(
+      Storage storage, String prefix, BiFunction<String, Optional<Blob>, List<T>> keep) {
     return storage
         .list(prefix)
         .thenCompose(
@@ -151,10 +195,6 @@ public final class Restores {
                 Waves.flatMap(
                     listed.stream().map(Listed::key).toList(),
                     Waves.RECORDS,
-                    key ->
-                        storage
-                            .get(key)
-                            .thenApply(
-                                found -> keep.apply(Stored.require(key, found, type).value()))));
+                    key -> storage.get(key).thenApply(found -> keep.apply(key, found))));
   }
 }

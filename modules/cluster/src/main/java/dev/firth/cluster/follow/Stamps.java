@@ -70,7 +70,11 @@ public final class Stamps {
             .thenAcceptBoth(
                 restores(),
                 (record, past) -> {
-                  record.ifPresent(found -> learn(found, past.cutShort(stamp.incarnation())));
+                  if (record.isPresent() && past.corruptKey().isPresent()) {
+                    requireNotLast(record.get(), stamp, past.corruptKey().get());
+                  }
+                  record.ifPresent(
+                      found -> learn(found, past.mayHaveCutShort(stamp.incarnation())));
                   if (!isKnown(stamp)) {
                     throw new FirthException(
                         ErrorCode.CONFLICT,
@@ -86,21 +90,38 @@ public final class Stamps {
     return restores;
   }
 
+  /** Only a restore's record tells whether its last heartbeat of a node counts. */
+  private static void requireNotLast(NodeRecord record, Stamp stamp, String corruptKey) {
+    if (stamp.counter() == lastHeartbeat(record)) {
+      // A node that runs settles the question with its next heartbeat.
+      throw new FirthException(
+          record.state() == NodeRecord.State.LIVE ? ErrorCode.UNAVAILABLE : ErrorCode.CONFLICT,
+          corruptKey
+              + " is corrupt, so a restore may have undone this position. Put that object back, or follow the table anew");
+    }
+  }
+
   private boolean isKnown(Stamp stamp) {
     return stamp.counter() <= known.getOrDefault(stamp.incarnation(), -1L);
   }
 
   /** A restore stops every node, so one that beats beside this node has no undone heartbeats. */
   private void learn(NodeRecord record, boolean cutShort) {
-    long counter = record.counter() - (cutShort ? 1 : 0);
+    long counter = lastHeartbeat(record) - (cutShort ? 1 : 0);
     if (record.state() == NodeRecord.State.LIVE) {
       known.merge(record.member().id(), counter, (was, is) -> is > was ? Long.MAX_VALUE : was);
     } else {
-      // A drain ends in one swap that is no heartbeat, and a takeover in two.
-      boolean takenOver =
-          record.state() == NodeRecord.State.RETIRED && !record.progress().draining();
-      known.merge(record.member().id(), counter - (takenOver ? 2 : 1), Math::max);
+      known.merge(record.member().id(), counter, Math::max);
     }
+  }
+
+  /** A drain ends in one swap that is no heartbeat, and a takeover in two. */
+  private static long lastHeartbeat(NodeRecord record) {
+    return switch (record.state()) {
+      case LIVE -> record.counter();
+      case FROZEN -> record.counter() - 1;
+      case RETIRED -> record.counter() - (record.progress().draining() ? 1 : 2);
+    };
   }
 
   private static Stamp parse(String text) {
