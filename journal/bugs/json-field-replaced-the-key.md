@@ -6,6 +6,8 @@
 
 **Fix:** if the record has that part too, and the two differ, the record is bad. A rescue keeps its own key. Refusing every such field would have been simpler, but would stop producers whose documents repeat their key.
 
-**Not changed:** a table's key cannot be null. So in such a table a record without a key gets its JSON's, or else is bad, and if it is rescued it comes back with an empty key. The test's script counts that as a fault too. Storing null would break the rule for every reader of keys, and refusing the batch would defeat the rescue.
+**A second fault,** from the same test: a table's key cannot be null, so a rescued record without a key was stored with an empty one, and came back so.
+Consumers now get no key for a rescued row whose `_key` is empty. To keep that exact, a bad record whose own key is empty fails its batch. Such a record that an earlier release rescued now comes back without a key.
+Storing null would break the rule for every reader of keys, and refusing every record without a key would defeat the rescue.
 
 **Test:** `RecordKeysTest`.

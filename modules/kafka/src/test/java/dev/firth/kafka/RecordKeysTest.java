@@ -13,7 +13,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A table's key is {@code _key}, and records' JSON has that field too. */
+/** A table's key is {@code _key}. */
 @Timeout(120)
 class RecordKeysTest {
   @Test
@@ -37,6 +37,39 @@ class RecordKeysTest {
       assertThat(producer.send(record("test.strict", "mine")).get().offset()).isZero();
       assertThatThrownBy(producer.send(record("test.strict", "mint"))::get)
           .hasMessageContaining("different values");
+    }
+  }
+
+  @Test
+  void aRescueKeepsAnAbsentKeyApartFromAnEmptyOne() throws Exception {
+    String topic = "test.rescuing";
+    try (KafkaCluster cluster = new KafkaCluster(1);
+        var producer =
+            new KafkaProducer<>(cluster.config(), new StringSerializer(), new StringSerializer())) {
+      cluster.createTable(
+          topic,
+          "_key string",
+          Map.of(
+              "firth.bucketing",
+              "producer",
+              "firth.bucket-key",
+              "_key",
+              "firth.buckets",
+              "1",
+              "firth.bad-rows",
+              "rescue"));
+
+      producer.send(new ProducerRecord<>(topic, "{}")).get();
+      producer.send(new ProducerRecord<>(topic, "no JSON")).get();
+      producer.send(new ProducerRecord<>(topic, null)).get();
+      producer.send(new ProducerRecord<>(topic, "", "{}")).get();
+      try (var consumer = Consumers.of(topic, cluster.config())) {
+        assertThat(take(consumer, 4))
+            .map(ConsumerRecord::key)
+            .containsExactly(null, null, null, "");
+      }
+      assertThatThrownBy(producer.send(new ProducerRecord<>(topic, "", "no JSON"))::get)
+          .hasMessageContaining("key is empty");
     }
   }
 

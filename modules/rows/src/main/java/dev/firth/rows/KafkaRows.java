@@ -173,6 +173,11 @@ public final class KafkaRows implements SentRow<RuntimeException> {
       scratch.truncate(0);
       part.encoder().accept(scratch);
       var _ = new RowChecker(columns, scratch.view()).value(column, 0);
+      if (part.column() == bucketKey
+          && column.name.equals(KafkaColumns.KEY)
+          && RowBytes.count(scratch.view(), 0) == 0) {
+        throw new BadValue(column, "its key is empty, which in a rescued row stands for none");
+      }
     } catch (BadValue bad) {
       throw new FirthException(
           ErrorCode.INVALID,

@@ -64,13 +64,24 @@ final class RecordColumns {
 
   /** A row that no Kafka producer wrote has its bucket key, as text. */
   @Nullable ByteBuffer key(ByteBuffer rows, int rowAt) throws IOException {
-    int produced = find(rows, rowAt, key);
+    int produced = producedKey(rows, rowAt);
     int at = find(rows, rowAt, bucketKey);
     if (produced >= 0 || at < 0 || find(rows, rowAt, timestamp) >= 0) {
       return bytes(rows, produced);
     }
     Field field = row.children[bucketKey];
     return isBytes(field) ? bytes(rows, at) : UTF_8.encode(JsonRowWriter.keyText(field, rows, at));
+  }
+
+  /** A table's key cannot be null, so a rescue puts an empty one where the record had none. */
+  private int producedKey(ByteBuffer rows, int rowAt) {
+    int at = find(rows, rowAt, key);
+    boolean standsIn =
+        at >= 0
+            && key == bucketKey
+            && RowBytes.count(rows, at) == 0
+            && find(rows, rowAt, badRow) >= 0;
+    return standsIn ? -1 : at;
   }
 
   boolean isTombstone(ByteBuffer rows, int rowAt) {
