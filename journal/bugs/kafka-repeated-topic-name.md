@@ -19,6 +19,7 @@
 
 **Cost:** a Produce's topic names are decoded twice. Its records are skipped.
 
-**Still open,** by reading: different hashes that are chosen to fall in one slot pass the check. The limits bound that to nine lists of 1,000, or about 13 s by the table above. Refusing them would take a copy of Kafka's private rule for the tables' sizes.
+**A second fault,** found by reading: different hashes that were chosen to fall in one slot passed the check. `KeyedLists` now also bounds the probes that a request's tables take to grow, at 100 million. In a model of that count, six families of numbered names, such as `fleet.robot_0001`, took at most 25 million.
+It rests on Kafka's private rule for the tables' sizes, as of 4.4.0. No test would notice if an upgrade changed that rule.
 
-**Tests:** `ConnectionTest.listsThatWouldFillHashTablesSlowlyAreRefusedBeforeTheyAreParsed`. `keysThatAreChosenToShareASlotAreRefused` is expected to fail.
+**Tests:** `ConnectionTest.listsThatWouldFillHashTablesSlowlyAreRefusedBeforeTheyAreParsed` and `keysThatAreChosenToShareASlotAreRefused`. As an expected failure the latter had 200 keys, which take about a million probes and are still let in. It now has 1,000 and 2,001.

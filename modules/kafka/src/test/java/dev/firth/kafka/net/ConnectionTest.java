@@ -39,7 +39,8 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Framing, order and limits, on a channel without a socket. */
 class ConnectionTest {
@@ -136,12 +137,12 @@ class ConnectionTest {
     assertThat(calls).hasSize(2);
   }
 
-  @Test
-  @ExpectedToFail(value = "Only equal hashes are counted", withExceptions = AssertionError.class)
-  void keysThatAreChosenToShareASlotAreRefused() {
-    int count = 2 * KeyedLists.MAX_REPEATS;
+  /** Kafka's table has 2,001 slots for the first 1,000 entries, and then 4,003 for 2,001. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 2_001})
+  void keysThatAreChosenToShareASlotAreRefused(int count) {
     int slots = 2 * count + 1;
-    var partitions = new CreateTopicsRequestData.CreatableReplicaAssignmentCollection(count);
+    var partitions = new CreateTopicsRequestData.CreatableReplicaAssignmentCollection(3 * count);
     for (int i = 0; i < count; i++) {
       partitions.add(
           new CreateTopicsRequestData.CreatableReplicaAssignment().setPartitionIndex(i * slots));
