@@ -36,6 +36,8 @@ That could be mended, and was not, because three faults would remain. These are 
 - A snapshot of a running cluster has rows in its logs under the old offsets, so `mark-restored` cannot make the jump.
 - The manual promises offsets without gaps, and a job that takes a million offsets in each step would need six million steps. Spark itself was not run, as a library of its connector could not be had.
 
+A jump of only Kafka's offsets would avoid the first two faults, but keep the third, and an offset would no longer be the row's `_offset`. It was not built.
+
 Refusing every bare offset above the backup's end would be a small change, and was not built. It would also refuse each right position from after the restore, so such a job could never go on from its second step.
 
 **Tests:** `RestoreTest` with Java's clients and `test_kafka_restore.py` with librdkafka's, both under both group protocols. `CommittedOffsetsTest.aRestoreEndsEveryMembershipAndKeepsTheOffsets`, and `StampsTest`.

@@ -55,9 +55,10 @@ The fourth found three:
 
 **Still open:** the two limits. A consumer that has paused the parent sends the same requests as one that will never read it. A capture with librdkafka showed the same Fetch of 86 bytes from both, apart from its correlation ID.
 
-A later test of Kafka and followers found two more, which 0.4.0 has too. There was no time to try a fix, and each has an expected failure in `ParentsTest`:
+A later test of Kafka and followers found two more, which 0.4.0 has too.
 
 - A member began at `latest` beside an empty child, and then went back. Its finished wait still counted, so new records overtook 18,617 of the parent's 30,000.
-- The child's first record had been erased, so a search by time gave its second offset, where nothing waits. 27,649 records came late.
+  Now the parents are looked at again just before a child's first rows are sent, and a fetched or committed offset that has fallen begins a new wait. That Fetch takes at least 1 s. Checking at the read would not do, since a page can be held for 10 s. No node can take back an answer that is on its way as the consumer goes back.
+- The child's first record had been erased, so a search by time gave its second offset, where nothing waits. 27,649 records came late. This one is still open, with an expected failure in `ParentsTest`. The search could answer with the child's start if it has passed over no record. That has no test yet, and was left out.
 
 **Tests:** `DoublingTest.aGroupGetsAKeysRecordsInOrder` with Java's client and `test_members_get_a_keys_rows_in_order_across_a_doubling` with librdkafka, both under both protocols. `ParentsTest` has the rules. Two tests of `DoublingTest` are expected to fail.

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -83,6 +84,31 @@ class DoublingTest {
       members.forEach(KafkaConsumer::close);
 
       assertThat(List.copyOf(offsets)).isSorted();
+    }
+  }
+
+  @Test
+  void aConsumerThatGoesBackBesideAnEmptyPartitionGetsAKeysRecordsInOrder() throws Exception {
+    try (KafkaCluster cluster = new KafkaCluster(1)) {
+      cluster.createTable(TOPIC, "k int", Map.of("firth.bucket-key", "k", "firth.buckets", "1"));
+      cluster.write(TOPIC, "{\"k\": 3}\n".repeat(BACKLOG));
+      doubleBuckets(cluster);
+      var parent = new TopicPartition(TOPIC, 0);
+      var child = new TopicPartition(TOPIC, 1);
+      try (var consumer = Consumers.open(cluster.config("max.partition.fetch.bytes", 200))) {
+        consumer.assign(List.of(parent, child));
+        consumer.endOffsets(consumer.assignment()).forEach(consumer::seek);
+        // The child's wait ends meanwhile.
+        assertThat(consumer.poll(Duration.ofSeconds(3))).isEmpty();
+
+        consumer.seek(parent, 0);
+        var records = Consumers.take(consumer, 1);
+        cluster.write(TOPIC, "{\"k\": 3}");
+        cluster.awaitCommitted(TOPIC, 1, BACKLOG + 1);
+        records.addAll(Consumers.take(consumer, BACKLOG + 1 - records.size()));
+
+        assertThat(records.stream().map(ConsumerRecord::offset).toList()).isSorted();
+      }
     }
   }
 

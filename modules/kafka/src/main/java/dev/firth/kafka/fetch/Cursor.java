@@ -129,6 +129,11 @@ final class Cursor {
     starting &= reading == null;
   }
 
+  /** Whether its page has the first rows of a partition that waited for its parents. */
+  boolean holdsFirstRows() {
+    return page != null && topic.parents.hasPassed(bucket, offset);
+  }
+
   boolean isBehind() {
     return lag == Lag.BEHIND;
   }

@@ -163,6 +163,39 @@ final class Cursors {
             () -> {
               timers.forEach(Loop.Timer::cancel);
               wanted.forEach(Cursor::stopAwaiting);
+            })
+        .thenCompose(_ -> confirmOrder(started));
+  }
+
+  /**
+   * A new partition's first rows can come long after its wait has ended, so the parents are looked
+   * at again before those are sent. The consumer's Fetches to other nodes get time to arrive.
+   */
+  private CompletableFuture<Void> confirmOrder(Poll ended) {
+    if (ended.cursors().stream().noneMatch(Cursor::holdsFirstRows)) {
+      return Futures.done();
+    }
+    List<Topic> waited =
+        ended.cursors().stream()
+            .map(cursor -> cursor.topic)
+            .distinct()
+            .filter(topic -> topic.parents.hasWaited())
+            .toList();
+    return loop.sleep(Math.max(0, ended.startMs() + Parents.LOOK_MS - loop.nowMs()))
+        .thenCompose(_ -> Futures.each(waited, this::holdBackRewound));
+  }
+
+  private CompletableFuture<Void> holdBackRewound(Topic topic) {
+    return topic
+        .parents
+        .forgetRewound()
+        .thenAccept(
+            buckets -> {
+              for (int bucket : buckets) {
+                if (cursors.getOrDefault(topic, Map.of()).get(bucket) instanceof Cursor cursor) {
+                  cursor.close();
+                }
+              }
             });
   }
 

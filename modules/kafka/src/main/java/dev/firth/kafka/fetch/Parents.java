@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -34,6 +35,12 @@ final class Parents {
     final long beganMs;
     long movedMs;
     boolean assigned;
+
+    /** Whether every node answered its last look. */
+    boolean answered;
+
+    /** By parent, the last committed offset that was seen. */
+    final Map<Integer, Long> committed = new HashMap<>();
 
     /** By parent. A position falls back to the committed one whenever its cursor expires. */
     final Map<Integer, Long> highest = new HashMap<>();
@@ -111,8 +118,7 @@ final class Parents {
     if (parents.containsKey(bucket)) {
       lastRead.put(bucket, offset);
     }
-    boolean first = offset == start(bucket) || offset == floors.getOrDefault(bucket, -1L);
-    if (!first || withRowsBefore(bucket).isEmpty()) {
+    if (!isFirst(bucket, offset) || withRowsBefore(bucket).isEmpty()) {
       waits.remove(bucket);
       return Futures.done();
     }
@@ -122,6 +128,33 @@ final class Parents {
       loop.execute(this::look);
     }
     return wait.over;
+  }
+
+  /** Whether a read from this offset has had its wait. */
+  boolean hasPassed(int bucket, long offset) {
+    return waits.containsKey(bucket) && !holdsBack(bucket) && isFirst(bucket, offset);
+  }
+
+  /**
+   * Forgets the finished waits whose consumer has since gone back in a parent, or may have. Gives
+   * their buckets, whose next reads wait again.
+   */
+  CompletableFuture<List<Integer>> forgetRewound() {
+    return positions
+        .get()
+        .handle(
+            (known, failure) -> {
+              List<Integer> rewound = new ArrayList<>();
+              waits.forEach(
+                  (bucket, wait) -> {
+                    if (wait.over.isDone()
+                        && (failure == null ? isRewound(known, bucket, wait) : wait.answered)) {
+                      rewound.add(bucket);
+                    }
+                  });
+              rewound.forEach(waits::remove);
+              return rewound;
+            });
   }
 
   /** A consumer whose offset is no longer kept goes forward to the floor. */
@@ -146,6 +179,23 @@ final class Parents {
     floors.clear();
     lastRead.clear();
     ended.forEach(wait -> wait.over.complete(null));
+  }
+
+  private boolean isFirst(int bucket, long offset) {
+    return offset == start(bucket) || offset == floors.getOrDefault(bucket, -1L);
+  }
+
+  private boolean isRewound(Positions.Known known, int bucket, Wait wait) {
+    return withRowsBefore(bucket).stream()
+        .anyMatch(
+            parent ->
+                hasFallen(parent, wait.fetched, known.fetched(parent.bucket()))
+                    || hasFallen(parent, wait.committed, known.committed(bucket, parent.bucket())));
+  }
+
+  private static boolean hasFallen(Parent parent, Map<Integer, Long> seen, OptionalLong now) {
+    return now.orElse(parent.end())
+        < Math.min(parent.end(), seen.getOrDefault(parent.bucket(), 0L));
   }
 
   private long start(int bucket) {
@@ -179,9 +229,13 @@ final class Parents {
                 waits.remove(bucket);
                 wait.over.completeExceptionally(
                     new FirthException(ErrorCode.UNAVAILABLE, "The partition has been reassigned"));
-              } else if ((known != null && arePassed(known, bucket, wait, askedMs))
-                  || askedMs >= wait.movedMs + STILL_MS) {
-                wait.over.complete(null);
+              } else if (!wait.over.isDone()) {
+                // A finished wait keeps what it saw last, to show a later rewind.
+                wait.answered = known != null;
+                if ((known != null && arePassed(known, bucket, wait, askedMs))
+                    || askedMs >= wait.movedMs + STILL_MS) {
+                  wait.over.complete(null);
+                }
               }
             });
     loop.schedule(LOOK_MS, this::look);
@@ -194,6 +248,9 @@ final class Parents {
       long earlier = wait.fetched.getOrDefault(parent.bucket(), parent.end());
       long fetched = known.fetched(parent.bucket()).orElse(earlier);
       wait.fetched.put(parent.bucket(), fetched);
+      known
+          .committed(bucket, parent.bucket())
+          .ifPresent(at -> wait.committed.put(parent.bucket(), at));
       long reached = known.before(bucket, parent.bucket()).orElse(fetched);
       if (reached < parent.end()) {
         passed = false;

@@ -58,6 +58,14 @@ public final class Positions {
       return inGroups.isPresent() ? inGroups : fetched;
     }
 
+    /** What the groups of whoever reads a child have committed in a partition. */
+    OptionalLong committed(int child, int partition) {
+      return members.stream()
+          .filter(member -> member.assigned().contains(child))
+          .mapToLong(member -> member.committed().getOrDefault(partition, 0L))
+          .min();
+    }
+
     boolean isAssigned(int partition) {
       return members.stream().anyMatch(member -> member.assigned().contains(partition));
     }

@@ -127,6 +127,7 @@ class ParentsTest {
     var child = parents.passed(1, 10);
     assertWaits(child, Parents.STILL_MS - Parents.LOOK_MS);
     assertEnds(child);
+    assertThat(loop.await(parents.forgetRewound())).isEmpty();
     assertThat(parents.passed(1, 10)).isDone();
   }
 
@@ -164,16 +165,32 @@ class ParentsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A finished wait lasts while the child is fetched at its start",
-      withExceptions = AssertionError.class)
   void anEmptyChildWaitsAgainAfterItsParentIsRewound() {
     know(List.of(), new Fetched(0, 10));
-    var _ = parents.passed(1, 10);
-    loop.advance(2 * Parents.LOOK_MS);
+    assertEnds(parents.passed(1, 10));
+    assertThat(loop.await(parents.forgetRewound())).isEmpty();
     know(List.of(), new Fetched(0, 0));
-    loop.advance(2 * Parents.LOOK_MS);
-    assertThat(parents.passed(1, 10)).isNotDone();
+    // The looks for another child must not hide the rewind.
+    assertWaits(parents.passed(2, 20), 2 * Parents.LOOK_MS);
+    assertThat(loop.await(parents.forgetRewound())).containsExactly(1);
+    assertWaits(parents.passed(1, 10), Parents.STILL_MS / 2);
+  }
+
+  @Test
+  void soItDoesAfterAnotherMemberHasCommittedARewind() {
+    know(List.of(new InGroup(Set.of(1), Map.of(0, 10L))));
+    assertEnds(parents.passed(1, 10));
+    know(List.of(new InGroup(Set.of(1), Map.of(0, 3L))));
+    assertThat(loop.await(parents.forgetRewound())).containsExactly(1);
+  }
+
+  @Test
+  void aNodeThatDoesNotAnswerCostsOneMoreWait() {
+    assertEnds(parents.passed(1, 10));
+    known = failedFuture(new IOException());
+    assertThat(loop.await(parents.forgetRewound())).containsExactly(1);
+    loop.await(parents.passed(1, 10));
+    assertThat(loop.await(parents.forgetRewound())).isEmpty();
   }
 
   /** A search by time ends there if the child's first row is erased. */
