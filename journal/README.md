@@ -105,6 +105,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A write's digest is an XXH64](decisions/digests-of-64-bits.md)
 - [Repeats that a doubling has parted](decisions/parted-repeats.md). *Superseded by [digests of whole writes](decisions/clients-send-writes-whole.md).*
 - [Repeats under UUIDs stopped a small node](decisions/repeats-of-free-form-ids.md)
+- [Open: old repeats hold up a stream after a takeover](bugs/old-repeats-hold-up-a-stream.md)
 
 **Bugs**
 
@@ -419,6 +420,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [An import's damaged outcome stalled every erasure, and a lost one hid its bad rows](bugs/erasure-and-damaged-imports.md)
 - [An erasure took other rows from followers](bugs/erasure-gave-up-offsets.md)
 - [An erasure took the inputs of an import that had just been planned](bugs/erasure-took-an-open-imports-inputs.md)
+- [After an erasure, a used ID passed other inputs as "already closed"](bugs/import-used-id-after-an-erasure.md)
 - [Erasures mishandled streamed rows that an engine had updated](bugs/erasures-and-updated-rows.md)
 
 ## The object store
@@ -528,7 +530,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A corrupt list of an expired version stopped collection and erasures](bugs/corrupt-list-stopped-collection.md)
 - [A table whose bucket record was lost could not be dropped](bugs/lost-bucket-record-refused-its-drop.md)
 - [A consumer skipped rows after a head was given up](bugs/offsets-after-a-given-up-head.md)
-- [A corrupt record of a restore stops every node with a Kafka port (open)](bugs/corrupt-restore-record.md)
+- [A corrupt record of a restore stopped every node with a Kafka port](bugs/corrupt-restore-record.md)
 
 ## Imports
 
@@ -751,6 +753,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A write is refused for good, and an earlier try of it lands](bugs/refused-try-and-a-late-one.md)
 - [The status page and the age of invisible writes said untrue things](bugs/status-page-untrue.md)
 - [A restore revived tokens that were revoked after the backup](bugs/restore-revived-revoked-tokens.md)
+- [The manual's way back to 0.4.0 left a store that it could not open](bugs/way-back-after-a-mark.md)
 - [One sender's backlog crowded others out of its bucket](bugs/backlog-crowded-others-out.md)
 - [The upgrade to 0.4.0 widened `read`](bugs/upgrade-widened-read.md)
 - [A writer missed that a restore had lost its writes](bugs/writer-missed-a-restore.md)
@@ -768,7 +771,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A node that gave up a table pointed its heirs at segments that it had deleted](bugs/replay-start-went-back.md)
 - [A letter to a dead node held erasures up after the store's clock went back](bugs/letter-dated-ahead.md)
 - [An import that committed as an erasure ended kept erased paths](bugs/commit-kept-erased-paths.md)
-- [A log that grew and was rotated by a copy is loaded again (open)](bugs/log-rotated-by-a-copy.md)
+- [A log that grew and was rotated by a copy was loaded again](bugs/log-rotated-by-a-copy.md)
 - [A field of a record's JSON replaced its key](bugs/json-field-replaced-the-key.md)
 
 ## Followers and Kafka
@@ -921,6 +924,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A test of silent nodes failed now and then](bugs/silence-test-raced-a-lookup.md)
 - [The story of slow watchers failed for 13 seeds in 400](bugs/slow-watchers.md)
 - [Tests that fail now and then](bugs/tests-that-fail-now-and-then.md)
+- [Tests read objects torn](bugs/tests-read-torn-objects.md)
 - [The test of a full spool failed now and then](bugs/full-spool-test-bounds.md)
 - [Tests that had been loosened, or could not fail](bugs/seeds-skipped-the-check-of-revisions.md)
 
@@ -959,6 +963,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [`fleet-gateways` fills one machine](runs/fleet-gateways-fills-the-machine.md)
 - [Leads on upkeep, engines and erasure](runs/leads-on-upkeep.md)
 - [Second review of the tests that changed for 0.5.0](runs/second-review-of-changed-tests.md)
+- [Review of the tests that changed from e118bbde to 8874f4ce](runs/last-review-of-changed-tests.md)
 - [The reproductions on imports, and a worker's rate](runs/imports-before-0.5.md)
 - [The last leads on rows, requests and tokens](runs/leads-on-rows-and-guards.md)
 - [New seeds and the time limits, after the changes to bundles](runs/seeds-and-limits-after-turns.md)

@@ -13,7 +13,7 @@ import pyarrow.fs
 import pytest
 
 import firth
-from dev_cluster import DevCluster, eventually
+from dev_cluster import DevCluster, dev_cluster, eventually
 
 
 def arrive(folder: Path, *numbers: int, day: str = "mon") -> None:
@@ -316,16 +316,17 @@ def test_nor_is_one_that_was_rotated_by_copy_and_truncate(
 
 
 def test_a_used_id_refuses_other_inputs_after_an_erasure(
-    cluster: DevCluster, table: str, tmp_path: Path
+    table: str, tmp_path: Path, tmp_path_factory: pytest.TempPathFactory
 ) -> None:
     arrive(tmp_path, 0, 1, 2)
-    replace = "import", table, "--replace", f"--id={table}"
-    cluster.firth(*replace, str(tmp_path))
-    cluster.firth("erase", table, "--where", "n=2")
+    with dev_cluster(tmp_path_factory.mktemp("erasing"), 1, {"FIRTH_GRACE": "4s"}) as cluster:
+        replace = "import", table, "--replace", f"--id={table}"
+        cluster.firth(*replace, str(tmp_path))
+        cluster.firth("erase", table, "--where", "n=2")
 
-    assert "An erasure has removed" in refusal(cluster, *replace, str(tmp_path / "0.csv"))
-    assert "already closed" in cluster.firth(*replace, str(tmp_path)).stderr
-    assert numbers(cluster, table) == [0, 1]
+        assert "An erasure has removed" in refusal(cluster, *replace, str(tmp_path / "0.csv"))
+        assert "already closed" in cluster.firth(*replace, str(tmp_path)).stderr
+        assert numbers(cluster, table) == [0, 1]
 
 
 def test_copies_that_arrive_for_one_run_stop_it_too(
