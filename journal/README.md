@@ -944,6 +944,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [The caveats and contradictions of 0.2.0's manual, and what became of each](runs/caveats-of-0.2.md)
 - [Trials of known faults that nobody had run again](runs/known-faults-tried.md)
 - [The reproductions of 0.2.0's bugs, run again](runs/rerun-of-the-reproductions.md)
+- [The reproductions of earlier releases' bugs, before 0.5.0](runs/reproductions-before-0.5.md)
 - [Known issues that had no test](runs/tests-for-untested-known-issues.md)
 - [What the fixes of 0.3.0 cost on the calm path](runs/cost-of-0.3.md)
 - [The long runs before release 0.3](runs/last-runs-of-0.3.md)

@@ -39,4 +39,4 @@ The old fault loses no row, so we put the old code back.
 | Hold only later writes under the same ID, and keep empty shares out of Java's chain | Not tried. A poller that keeps its ID until it has rows would still wait. |
 | Send the write as a comparison that nothing waits for, and treat later rows as Flight does | Built, and the Java test passed. Left out, as neither Python nor the poller had been run with it. |
 
-**Tests.** `BackpressureTest.rowsDoNotWaitForEmptyBatchesUnderOtherIds` guards against the stall. These are expected to fail: `ReusedIdsTest.soIsOneOfTheJavaClient` and `test_a_write_of_no_rows_is_refused_under_a_used_id_and_uses_none`.
+**Tests.** `BackpressureTest.rowsDoNotWaitForEmptyBatchesUnderOtherIds` guards against the stall. `anEmptyBatchIsJudgedBeforeTheRowsThatFollowItUnderItsId` fails without Flight's fix. These are expected to fail: `ReusedIdsTest.soIsOneOfTheJavaClient` and `test_a_write_of_no_rows_is_refused_under_a_used_id_and_uses_none`.

@@ -30,4 +30,4 @@ The owner also found every row's partition on its main loop, to charge the share
 
 **Cost:** a copy of such a share, and its wait for the pool.
 
-**Test:** `LongChecksTest`. The first case failed twice before the fix, and held in one run after it.
+**Test:** `LongChecksTest`, which fails without the fix. The first case failed twice before the fix, and held in one run after it.
