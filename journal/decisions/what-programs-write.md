@@ -22,7 +22,7 @@
 | Take the shortest text that reads back | RapidJSON's method sometimes prints a digit more, when the shorter text lies at the very edge |
 | **Take a text if no shorter one lies safely within the double's rounding** | Of 130,000 values that RapidJSON 1.1.0 printed, between 10^-12 and 10^13, none is refused |
 
-Numbers of up to two places keep the strict rule, as they may be money. So 5% to 35% of RapidJSON's values above 10^13 are still refused. Of 5,000 times of that clock, 456 are still seen to change, so a column of them is found after about eleven rows. A column of only a few can pass as doubles.
+Numbers of up to two places keep the strict rule, as they may be money. So 5% to 35% of RapidJSON's values above 10^13 are still refused. Of 5,000 times of that clock, 456 are still seen to change, so a column of them is found after about eleven rows. A column of only a few could pass as doubles, so the rule [was narrowed](../bugs/short-columns-were-rounded.md).
 
 ## Senders
 

@@ -375,7 +375,7 @@ final class JsonDialect implements Dialect {
         (field, text) -> {
           String standard = spelling.standard(field.type, field.path, text);
           if (options.inferred()) {
-            Lossless.check(field, text, standard);
+            Lossless.checkJson(field, text, standard);
           }
           return standard;
         });

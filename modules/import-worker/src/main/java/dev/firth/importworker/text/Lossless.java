@@ -72,12 +72,24 @@ public final class Lossless {
 
   /** Checks text in any spelling, given also its standard form. */
   static void check(Field column, String cell, String standard) {
+    check(column, cell, standard, false);
+  }
+
+  /** As {@link #check}, but it also takes the doubles that only JSON libraries print. */
+  static void checkJson(Field column, String cell, String standard) {
+    check(column, cell, standard, true);
+  }
+
+  private static void check(Field column, String cell, String standard, boolean json) {
     String text = cell.strip();
     boolean changes =
         switch (column.typeId) {
           case BOOLEAN -> !CellTypes.isTruth(text);
           case INTEGER, LONG, DECIMAL -> CellTypes.isCode(text);
-          case FLOAT, DOUBLE -> CellTypes.isCode(text) || Rounding.changes(standard, column.kind);
+          case FLOAT, DOUBLE ->
+              CellTypes.isCode(text)
+                  || (Rounding.changes(standard, column.kind)
+                      && !(json && column.kind == Kind.DOUBLE && Rounding.isGrisuText(standard)));
           case TIMESTAMP ->
               !isZoned(column)
                   && mayHaveOffset(standard.toCharArray(), 0, standard.length())
@@ -102,7 +114,7 @@ public final class Lossless {
     }
     if (doubtful) {
       String cell = new String(text, from, to - from);
-      check(column, cell, cell);
+      check(column, cell, cell, !mayBeCode);
     }
   }
 

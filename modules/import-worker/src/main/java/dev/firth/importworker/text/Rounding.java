@@ -68,19 +68,26 @@ final class Rounding {
     int digits = written.stripTrailingZeros().precision();
     return written.compareTo(new BigDecimal(shortest)) != 0
         && !printsAs(nearest, written, new MathContext(digits, RoundingMode.HALF_EVEN))
-        && !printsAs(nearest, written, new MathContext(digits, RoundingMode.HALF_UP))
-        && !(kind == Kind.DOUBLE && written.scale() > CENTS && needsDigits(nearest, digits));
+        && !printsAs(nearest, written, new MathContext(digits, RoundingMode.HALF_UP));
   }
 
   /**
-   * Whether no number of fewer digits lies safely within a double's rounding. Some printers, such
-   * as RapidJSON, then take any number of this length that reads back, and not the nearest.
+   * Whether a JSON library that prints by Grisu2 could have printed a number that a double {@link
+   * #changes}. It needs this many digits, and RapidJSON then takes the highest that read back. The
+   * others take the nearest, but can miss a tie. The margins allow for their 64-bit arithmetic.
    */
-  private static boolean needsDigits(double value, int digits) {
-    BigDecimal exact = new BigDecimal(value);
-    return digits > KEPT_DIGITS
-        && exact.subtract(exact.round(new MathContext(digits - 1))).abs().doubleValue()
-            > 0.49 * Math.ulp(value);
+  static boolean isGrisuText(String text) {
+    BigDecimal written = new BigDecimal(text).abs().stripTrailingZeros();
+    if (written.scale() <= CENTS || written.precision() <= KEPT_DIGITS) {
+      return false;
+    }
+    BigDecimal exact = new BigDecimal(written.doubleValue());
+    BigDecimal shorter = exact.round(new MathContext(written.precision() - 1));
+    double ulp = Math.ulp(written.doubleValue());
+    double above = written.subtract(exact).doubleValue();
+    double step = written.ulp().doubleValue();
+    return exact.subtract(shorter).abs().doubleValue() > 0.49 * ulp
+        && ((above > 0 && above + step > 0.49 * ulp) || Math.abs(above) < step / 2 + 0.01 * ulp);
   }
 
   private static boolean printsAs(double value, BigDecimal written, MathContext printer) {

@@ -26,13 +26,23 @@ class RoundingTest {
   }
 
   @Test
-  void soDoesOneWhoseLastDigitIsNotTheNearest() {
+  void knowsTheLastDigitsThatGrisuPrints() {
     for (String text :
-        List.of("-0.38683176162103996", "51.510009524310159", "51.495046223923917")) {
-      assertThat(Rounding.changes(text, Kind.DOUBLE)).as(text).isFalse();
+        List.of(
+            "-0.38683176162103996",
+            "51.510009524310159",
+            "51.495046223923917",
+            "5.6864601053535257e-11")) {
+      assertThat(Rounding.isGrisuText(text)).as(text).isTrue();
     }
     for (String text :
-        List.of("99999999999999.99", "1700000000.123456789", "0.10000000000000002001")) {
+        List.of(
+            "99999999999999.99",
+            "1700000000.123456789",
+            "0.10000000000000002001",
+            "1700000000.1234564",
+            "1700000000.1234571")) {
+      assertThat(Rounding.isGrisuText(text)).as(text).isFalse();
       assertThat(Rounding.changes(text, Kind.DOUBLE)).as(text).isTrue();
     }
   }
