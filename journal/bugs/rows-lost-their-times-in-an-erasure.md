@@ -17,8 +17,22 @@ Carrying the times was not enough. A search began at the last mark before its ti
 
 **Cost:** about 2 to 3 bytes for each bucket and part of the log. I did not time merges.
 
-**Left:** rows that 0.5.0 flushed never had a time stored. They have their file's, and after an erasure their mark's. Searches agree with either, but the second is later, so the fault stays for those rows until they leave the history. Files that 0.5.0 merged do not say which flush a row came from, so only the erasure could save those times, by opening every old flushed file. `StampSearchTest.theRowsOfAnEarlierReleaseKeepTheirTimesThroughAnErasure` is expected to fail.
-The times of erased rows can stay in a block. Leaving them out would take each omitted row's bucket and offset, and the gaps between the other rows show nearly as much.
+**Left:** The times of erased rows can stay in a block. Leaving them out would take each omitted row's bucket and offset, and the gaps between the other rows show nearly as much.
+
+## The rows of 0.5.0
+
+Those never had a time stored. They have the one in their flushed file's name, and after an erasure they had their mark's. Files that 0.5.0 merged do not say which flush a row came from, so only the erasure can save these times.
+
+| Option | Verdict |
+|---|---|
+| Give such rows their marks' times from the upgrade on | Not built. The erasure would change nothing, because every time would be wrong already. |
+| Let the erasure take those offsets from followers | Not built. A consumer that lags would lose rows to spare it a wrong time. |
+| Read the times from manifests | They bound the offsets of all a file's buckets together, which does not place a row. |
+| **Open the expiring flushed files, and save their times in pages that the root names** | Built. Files without times come first, so the search ends after 64 that have them. |
+
+An erasure of a table without such rows opens at most 128 more footers. By arithmetic, five days of an old table with eight owners are two million, or about an hour, and only the first erasure pays that. Pages are named by their content, so a second try leaves no orphan. A search by time looks in them too, or it would read from the last mark on. Rows that an erasure by 0.5.0 left keep their marks' times, as their files are gone.
+
+`StampSearchTest.theRowsOfAnEarlierReleaseKeepTheirTimesThroughErasures` covers two erasures, with and without compaction.
 
 ## A second fault: a search skipped the rows of 0.5.0
 

@@ -172,7 +172,7 @@ final class ErasureOrphanScan {
   }
 
   private boolean isFollowed(String key) {
-    return key.startsWith(Keys.followed(table.ref().uuid()));
+    return key.startsWith(Keys.followed(table.ref().uuid())) && key.endsWith(".parquet");
   }
 
   private boolean isImported(String key) {

@@ -16,7 +16,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each flush has one row, so the files' bounds lead to the very record that Kafka would give. */
 class StampSearchTest {
@@ -128,21 +127,27 @@ class StampSearchTest {
     assertNoRowIsSkipped(old);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Only the names of its flushed files, which an erasure expires, say when they came",
-      withExceptions = AssertionError.class)
-  void theRowsOfAnEarlierReleaseKeepTheirTimesThroughAnErasure() {
-    node.storesTimes = false;
-    for (int row = 0; row < 20; row++) {
-      node.write("a", "{'robot': %d}".formatted(2 + row % 2));
-      node.loop.advance(2_000);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRowsOfAnEarlierReleaseKeepTheirTimesThroughErasures(boolean compact) {
+    for (int row = 0; row < 150; row++) {
+      node.storesTimes = row >= 130;
+      node.write("a", "{'robot': %d, 'n': %d}".formatted(2 + row % 2, row % 7));
+      node.loop.advance(compact && row % 25 == 24 ? HOUR_MS : 2_000);
     }
     NavigableMap<Long, Long> before = loggedMs(node);
-    ErasureTest.call(node, "PUT", "one", "{'where': ['robot=3']}");
-    ErasureTest.awaitState(node, "one", "erased");
 
-    assertThat(loggedMs(node)).isEqualTo(before);
+    for (int n = 3; n <= 4; n++) {
+      ErasureTest.call(node, "PUT", "n" + n, "{'where': ['n=%d']}".formatted(n));
+      ErasureTest.awaitState(node, "n" + n, "erased");
+      node.loop.advance(3 * GRACE_MS);
+      int erased = n;
+      before.keySet().removeIf(offset -> 2 * offset % 7 == erased);
+      assertThat(loggedMs(node)).isEqualTo(before);
+    }
+    Follower follower = new Follower(node, 16 << 20, GRACE_MS);
+    before.forEach(
+        (offset, ms) -> assertThat(follower.skipStampedBefore(0, 0, ms)).isEqualTo(offset));
   }
 
   private static void assertNoRowIsSkipped(OneNode node) {

@@ -23,6 +23,17 @@ public final class PackedTimes {
     this.bytes = bytes;
   }
 
+  /** From the bytes of {@link #toArray}. */
+  public static PackedTimes of(byte[] bytes) {
+    return new PackedTimes(ByteBuffer.wrap(bytes));
+  }
+
+  public byte[] toArray() {
+    byte[] array = new byte[bytes.remaining()];
+    bytes.duplicate().get(array);
+    return array;
+  }
+
   /** Takes pairs in order of offset. */
   static final class Writer {
     private final Bytes out = new Bytes(64);
@@ -114,7 +125,7 @@ public final class PackedTimes {
     return bytes.slice().order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  long firstOffset() {
+  public long firstOffset() {
     Cursor first = new Cursor();
     return first.next() ? first.offset : Long.MAX_VALUE;
   }

@@ -17,7 +17,6 @@ import dev.firth.tables.head.Heads;
 import dev.firth.tables.history.Thinner;
 import dev.firth.tables.iceberg.Ancestry;
 import dev.firth.tables.iceberg.Definition;
-import dev.firth.tables.iceberg.FollowedCopy;
 import dev.firth.tables.iceberg.Metadata;
 import dev.firth.tables.iceberg.Snap;
 import dev.firth.tables.rules.Expiry;
@@ -119,9 +118,7 @@ public final class TableErasures {
                               first,
                               snap ->
                                   survivors
-                                      .map(
-                                          left ->
-                                              FollowedCopy.stamp(left.stamp(snap), survey.copies()))
+                                      .map(left -> survey.stamp(left.stamp(snap)))
                                       .orElse(snap)))
                   .thenApply(
                       root ->

@@ -61,7 +61,7 @@ public final class Replay implements CommittedRows {
     this.rows = new DecodedRows(loop, reads, footers, memoryBytes / 2, decoding, joining);
     this.survivors =
         new SurvivorReader(
-            sources, new WindowDecoder(loop, reads, footers, decoding), memoryBytes / 3);
+            sources, reads, new WindowDecoder(loop, reads, footers, decoding), memoryBytes / 3);
     rows.cache().yieldTo(survivors.caches());
     caches.addAll(survivors.caches());
     this.budget = new ReadAheadBudget(memoryBytes / 2);

@@ -50,9 +50,8 @@ final class StampSearch {
 
   /** The first row that may have been logged at or after the time. */
   private CompletableFuture<Long> firstLogged() {
-    boolean byMarks = timeline.survivors(bucket) != null && timeMs <= timeline.erasureRoot().timeMs;
     return search
-        .offsetAt(byMarks ? timeMs : timeMs - FlushedFile.NAME_STEP_MS)
+        .offsetAt(timeMs - FlushedFile.NAME_STEP_MS)
         .thenCompose(
             first ->
                 timeline.survivors(bucket) == null
@@ -68,7 +67,8 @@ final class StampSearch {
         .thenCompose(
             all -> {
               Lowest lowest = all.stream().reduce(lowest(listings.copies(timeline)), Lowest::and);
-              return lowest.unstamped >= lowest.stamped || timeMs > timeline.erasureRoot().timeMs
+              return lowest.unstamped >= lowest.stamped
+                      || timeMs - FlushedFile.NAME_STEP_MS > timeline.erasureRoot().timeMs
                   ? completedFuture(lowest.stamped)
                   : firstLogged()
                       .thenApply(first -> Math.clamp(first, lowest.unstamped, lowest.stamped));

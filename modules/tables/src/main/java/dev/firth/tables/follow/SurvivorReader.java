@@ -50,6 +50,7 @@ final class SurvivorReader {
 
   private final Search.Sources sources;
   private final WindowDecoder decoder;
+  private final FlushTimes flushTimes;
   private final long allWindowsBytes;
   private final long allPlansBytes;
   private final Gate filling;
@@ -57,13 +58,14 @@ final class SurvivorReader {
   private final Cache<Key, Plan> plans;
   private final Cache<Key, Window> windows;
 
-  SurvivorReader(Search.Sources sources, WindowDecoder decoder, long memoryBytes) {
+  SurvivorReader(Search.Sources sources, FileReads reads, WindowDecoder decoder, long memoryBytes) {
     this.sources = sources;
     this.decoder = decoder;
+    this.flushTimes = new FlushTimes(sources.loop(), reads, memoryBytes / 32);
     this.allWindowsBytes = memoryBytes / 4 * 3;
     this.allPlansBytes = memoryBytes / 16;
     this.filling = new Gate(allWindowsBytes);
-    this.extents = new Cache<>(sources.loop(), memoryBytes / 16 * 3, Extent::memoryBytes);
+    this.extents = new Cache<>(sources.loop(), memoryBytes / 32 * 5, Extent::memoryBytes);
     this.plans = new Cache<>(sources.loop(), allPlansBytes, Plan::memoryBytes);
     this.windows = new Cache<>(sources.loop(), allWindowsBytes, Window::memoryBytes);
   }
@@ -83,6 +85,13 @@ final class SurvivorReader {
    * survivors' end.
    */
   CompletableFuture<Long> skipLoggedBefore(
+      Timeline timeline, int bucket, long offset, long timeMs) {
+    return flushTimes
+        .skipBefore(timeline, bucket, offset, timeMs)
+        .thenCompose(from -> skipInFiles(timeline, bucket, from, timeMs));
+  }
+
+  private CompletableFuture<Long> skipInFiles(
       Timeline timeline, int bucket, long offset, long timeMs) {
     if (offset >= timeline.flushedFrom(bucket)) {
       return completedFuture(offset);
@@ -106,7 +115,7 @@ final class SurvivorReader {
                       _ ->
                           first[0] < plan.to()
                               ? completedFuture(first[0])
-                              : skipLoggedBefore(timeline, bucket, plan.to(), timeMs));
+                              : skipInFiles(timeline, bucket, plan.to(), timeMs));
             });
   }
 
@@ -133,7 +142,7 @@ final class SurvivorReader {
   }
 
   List<Cache<?, ?>> caches() {
-    return List.of(extents, plans, windows);
+    return List.of(extents, plans, windows, flushTimes.cache());
   }
 
   /** A search is dear, so its findings should stay for as long as anyone reads. */
@@ -189,11 +198,23 @@ final class SurvivorReader {
       }
     }
     long end = to;
-    LogTimes times =
+    LogTimes marked =
         requireNonNull(timeline.survivors(key.bucket))
             .times(key.bucket, timeline.erasureRoot().timeMs);
     return filling.run(
-        bytes, () -> decode(timeline.table().layout(), key, parts, end, bytes * 5 / 4, times));
+        bytes,
+        () ->
+            flushTimes
+                .between(timeline, key.bucket, key.from, end)
+                .thenCompose(
+                    saved ->
+                        decode(
+                            timeline.table().layout(),
+                            key,
+                            parts,
+                            end,
+                            bytes * 5 / 4,
+                            saved.orElse(marked))));
   }
 
   /** A bucket's rows may be much larger than the mean of their file. It then tries fewer. */

@@ -13,6 +13,7 @@ import dev.firth.tables.follow.Survivors.Mark;
 import dev.firth.tables.iceberg.Ancestry;
 import dev.firth.tables.iceberg.DataKey;
 import dev.firth.tables.iceberg.FollowedCopy;
+import dev.firth.tables.iceberg.FollowedTimes;
 import dev.firth.tables.iceberg.Metadata;
 import dev.firth.tables.iceberg.Snap;
 import dev.firth.tables.manifest.EntryFormat.Status;
@@ -51,6 +52,7 @@ public final class SurvivorSurvey {
   private final Storage storage;
   private final Listings listings;
   private final Footers footers;
+  private final FlushTimesWriter times;
   private final Map<Integer, Long> floors = new HashMap<>();
 
   /** The latest of the files that followers still need. */
@@ -76,6 +78,7 @@ public final class SurvivorSurvey {
     this.storage = storage;
     this.listings = new Listings(loop, reads, MEMORY_BYTES);
     this.footers = new Footers(loop, reads, MEMORY_BYTES);
+    this.times = new FlushTimesWriter(storage, new Search.Sources(loop, listings, footers));
   }
 
   /**
@@ -112,6 +115,7 @@ public final class SurvivorSurvey {
                           Batched.each(
                               expiring.changes, Batched.FILES, change -> survey(table, change)))
                   .thenCompose(_ -> surveyed < 0 ? copy(table, expiring, copier) : Futures.done())
+                  .thenCompose(_ -> surveyed < 0 ? times.save(expiring.timeline) : Futures.done())
                   .thenCompose(_ -> giveUpAllBut(table, 0))
                   .exceptionallyCompose(error -> giveUpBelow(table, table.committed(), error))
                   .thenCompose(_ -> starts(expiring.timeline))
@@ -127,9 +131,11 @@ public final class SurvivorSurvey {
             });
   }
 
-  /** The files that the root must keep beside its own. */
-  public List<FollowedCopy> copies() {
-    return copies.stream().map(copy -> losesEnginesRows ? copy.asUntraceable() : copy).toList();
+  /** Names the files that the root must keep beside its own. */
+  public Snap stamp(Snap root) {
+    return FollowedCopy.stamp(
+        FollowedTimes.stamp(root, times.pages()),
+        copies.stream().map(copy -> losesEnginesRows ? copy.asUntraceable() : copy).toList());
   }
 
   private CompletableFuture<Void> copy(

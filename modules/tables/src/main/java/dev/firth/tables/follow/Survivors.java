@@ -55,8 +55,8 @@ public record Survivors(List<Long> floors, List<Long> starts, List<Mark> marks) 
   }
 
   /**
-   * Releases up to 0.5.0 did not store when rows were logged. Such a row counts as logged by the
-   * first mark that has it, or else by {@code rootMs}.
+   * A row whose time was not kept counts as logged by the first mark that has it, or else by {@code
+   * rootMs}.
    */
   LogTimes times(int bucket, long rootMs) {
     List<LogTimes> times = new ArrayList<>();

@@ -7,6 +7,7 @@ import dev.firth.rows.StreamLayout;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.iceberg.Ancestry;
 import dev.firth.tables.iceberg.FollowedCopy;
+import dev.firth.tables.iceberg.FollowedTimes;
 import dev.firth.tables.iceberg.Metadata;
 import dev.firth.tables.iceberg.Progress;
 import dev.firth.tables.iceberg.Snap;
@@ -43,6 +44,7 @@ final class Timeline {
 
   private @Nullable Append erasureRoot;
   private List<FollowedCopy> copies = List.of();
+  private List<FollowedTimes> savedTimes = List.of();
 
   /** So that the next timeline parses only the snapshots that are new, or have a new list. */
   private final Map<SnapKey, Parsed> parsed = new HashMap<>();
@@ -58,6 +60,7 @@ final class Timeline {
     final boolean root;
     final @Nullable Survivors survivors;
     final List<FollowedCopy> copies;
+    final List<FollowedTimes> savedTimes;
 
     Parsed(Snap snap) {
       JsonNode summary = snap.summary();
@@ -69,6 +72,7 @@ final class Timeline {
       root = snap.isRoot();
       survivors = root ? Survivors.in(summary) : null;
       copies = root ? FollowedCopy.in(summary) : List.of();
+      savedTimes = root ? FollowedTimes.in(summary) : List.of();
     }
   }
 
@@ -135,6 +139,7 @@ final class Timeline {
         baseMs = snap.timestampMs();
         survivors = summary.survivors;
         copies = summary.copies;
+        savedTimes = summary.savedTimes;
         erasureRoot = survivors == null ? null : new Append(snap, summary, base);
       }
       if (flushes && !Arrays.equals(reached, summary.offsets)) {
@@ -153,7 +158,7 @@ final class Timeline {
 
   long memoryBytes() {
     return StreamLayout.memoryBytes(table.layout().schemas().values())
-        + copies.size() * FlushedFile.MEMORY_BYTES
+        + (copies.size() + savedTimes.size()) * FlushedFile.MEMORY_BYTES
         + parsed.size() * (SNAPSHOT_BYTES + (long) Long.BYTES * table.layout().buckets());
   }
 
@@ -196,6 +201,16 @@ final class Timeline {
   /** The files that have the rest of them. */
   List<FollowedCopy> copies() {
     return copies;
+  }
+
+  /** See {@link FlushTimes}. */
+  List<FollowedTimes> savedTimes() {
+    return savedTimes;
+  }
+
+  /** Oldest first. */
+  List<Append> appends() {
+    return List.copyOf(appends);
   }
 
   /** From this offset on, the rows are in the appends. */

@@ -219,8 +219,12 @@ public record Metadata(
             statistics().stream(),
             snapshots().stream()
                 .filter(snap -> snap.parent() == null && snap.isRoot())
-                .flatMap(snap -> FollowedCopy.in(snap.summary()).stream())
-                .map(FollowedCopy::uri))
+                .map(Snap::summary)
+                .flatMap(
+                    root ->
+                        Stream.concat(
+                            FollowedCopy.in(root).stream().map(FollowedCopy::uri),
+                            FollowedTimes.in(root).stream().map(FollowedTimes::uri))))
         .toList();
   }
 
