@@ -28,6 +28,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [Where the time of the main job goes](where-the-time-goes.md)
 - [Cells, silent links and clients' connections, tried on real processes](cells-links-and-connections.md)
 - [Cells on 70 separate machines](cells-on-separate-machines.md)
+- [What the stand-in store costs on separate machines](stand-in-on-separate-machines.md)
 - [A thousand real processes](a-thousand-processes.md)
 
 ## History, engines and the catalog

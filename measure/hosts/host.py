@@ -24,6 +24,17 @@ from measure.hosts.processes import (
 #: Time for every host to read a moment that has been set, before it comes.
 NOTICE_S = 3
 SAMPLE_S = 2
+BENCH_JVM_FLAGS = [
+    "-XX:MaxRAMPercentage=70",
+    "-Dorg.slf4j.simpleLogger.log.dev.firth.bench.load.Sends=debug",
+]
+#: The store's usual folders, and each part of an import with its copies. S3 makes a copy on its own
+#: network, while between these hosts it would cost several times the put.
+TOGETHER = (
+    "(.*/)?(joining|leaving|catalog/(namespaces|purges)|imports/pending"
+    "|(probes|holdings|letters|imports/parts)/[^/]+|tables/[^/]+/meta"
+    "|_import(s|ed)/(?<by>[^/]+/[0-9]+))/"
+)
 
 
 def sleep_until(moment: float) -> None:
@@ -121,7 +132,8 @@ class Host:
         for index, place in own:
             arguments = ["store", f"--dir={self._data / place.name}", f"--host={self._listen}"]
             arguments += [f"--port={place.port}", f"--index={index}", f"--peers={peers}"]
-            self._start(place.name, arguments + self._plan.store_options, [])
+            arguments += [f"--together={TOGETHER}", *self._plan.store_options]
+            self._start(place.name, arguments, [])
         for _, place in own:
             self._processes[place.name].wait_until_ready(f"{place.url}/_firth")
 
@@ -155,7 +167,7 @@ class Host:
             arguments = ["bench", workload, f"--url={urls}", f"--endpoint={self._endpoint}"]
             arguments += [f"--shard={shard}", "--meet=s3://firth/meeting", *plan.bench_options]
             arguments += [f"--report={self._logs / 'report.json'}"]
-            bench = self._start("bench", arguments, ["-XX:MaxRAMPercentage=70"])
+            bench = self._start("bench", arguments, BENCH_JVM_FLAGS)
             if self._leads:
                 # A line of progress starts with the time on bench's clock.
                 clock_s = float(self._wait_for_line(bench, "MB acknowledged").split()[0])

@@ -69,10 +69,22 @@ class GroupTest {
   }
 
   @Test
-  void theClientLearnsToGoStraightToTheHolder() throws Exception {
+  void theClientGoesStraightToTheHolderFromItsFirstPut() throws Exception {
     String key = keyOn(1);
     store.put(key, body("one")).join();
-    Stores.eventually(() -> text(store, key).isPresent() && survivesLossOfFront(key));
+    assertThat(survivesLossOfFront(key)).isTrue();
+  }
+
+  @Test
+  void foldersWithTheSameNamedPartShareAProcess() {
+    Pattern together = Pattern.compile("(from|to)/(?<by>[0-9]+)/|plain/");
+    Layout wide = new Layout(Collections.nCopies(64, peers.getFirst()), together);
+    List<Integer> from =
+        IntStream.range(0, 20).mapToObj(n -> wide.holder("from/" + n + "/a")).toList();
+    List<Integer> to = IntStream.range(0, 20).mapToObj(n -> wide.holder("to/" + n + "/b")).toList();
+    assertThat(to).isEqualTo(from);
+    assertThat(from.stream().distinct()).hasSizeGreaterThan(10);
+    assertThat(wide.holderOfAll("plain/")).contains(wide.holder("plain/a"));
   }
 
   /** A process that is not yet admitted answers 503, but gives out the layout all the same. */

@@ -106,6 +106,7 @@ public final class Load implements AutoCloseable {
       running.add(pool.submit(() -> reconnectOnSchedule(clock)));
       while (clock.now() < scenario.endMicros()) {
         progress.accept(sends.ackedBytes());
+        sends.logSlowest();
         clock.sleepUntil(Math.min(scenario.endMicros(), clock.now() + 1_000_000));
         for (Future<?> task : running) {
           if (task.isDone()) {
@@ -123,6 +124,7 @@ public final class Load implements AutoCloseable {
     while (sends.heldBytes() > 0 && clock.now() < deadline) {
       Thread.sleep(20);
     }
+    sends.logSlowest();
     return sends.drain();
   }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +37,7 @@ final class Sends {
   private final AtomicLongArray heldBytes = new AtomicLongArray(2);
 
   private final AtomicLong ackedBytes = new AtomicLong();
+  private final AtomicReference<Answered> slowest = new AtomicReference<>();
   private final Set<String> failures = ConcurrentHashMap.newKeySet();
 
   Sends(Scenario scenario, RunClock clock) {
@@ -66,6 +68,8 @@ final class Sends {
 
   private record Send(TableModel table, long write, boolean resend, int userBytes, long at) {}
 
+  private record Answered(Send send, long micros, List<Answer.Ack> parts) {}
+
   private void end(Send send, @Nullable WriteResult result, @Nullable Throwable failure) {
     long now = clock.now();
     Outcomes.Log log = logs.get(send.table.index());
@@ -82,6 +86,10 @@ final class Sends {
         userBytes = 0;
       }
       ackedBytes.addAndGet(send.resend ? 0 : send.userBytes);
+      Answered known = slowest.get();
+      if (known == null || now - send.at > known.micros) {
+        slowest.compareAndSet(known, new Answered(send, now - send.at, result.parts()));
+      }
     }
     heldBytes.addAndGet(pool(send.table), -send.userBytes - OVERHEAD_BYTES);
   }
@@ -108,6 +116,20 @@ final class Sends {
   /** About the memory of the writes that await an answer; 0 once all have one. */
   long heldBytes() {
     return heldBytes.get(0) + heldBytes.get(1);
+  }
+
+  /** Logs the slowest write since the last call, which shows when and where a run fell behind. */
+  void logSlowest() {
+    Answered write = slowest.getAndSet(null);
+    if (write != null) {
+      LOG.debug(
+          "At {} s the slowest write took {} ms: {} buckets of {}, the first at {}",
+          clock.now() / 1_000_000,
+          write.micros / 1000,
+          write.parts.size(),
+          write.send.table.name(),
+          write.parts.getFirst().owner());
+    }
   }
 
   long ackedBytes() {

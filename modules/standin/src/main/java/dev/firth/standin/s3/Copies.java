@@ -77,21 +77,20 @@ public final class Copies {
     }
     ContentHash hash = new ContentHash();
     long zeros = Math.clamp(Entry.hollowBytes(source.headers()) - range.first(), 0, range.length());
-    CompletableFuture<Void> due =
-        new CompletableFuture<Void>()
-            .completeOnTimeout(null, throttle.copyMs(range.length()), TimeUnit.MILLISECONDS);
+    CompletableFuture<Void> due = after(throttle.copyMs(range.length()));
     Upload upload = disk.upload(zeros, range.length() - zeros);
     try {
       for (long done = zeros; done < range.length(); done += PIECE_BYTES) {
-        Piece piece =
-            ask(
-                new Wanted(
-                    key, range.first() + done, Math.min(PIECE_BYTES, range.length() - done)));
+        long length = Math.min(PIECE_BYTES, range.length() - done);
+        // A copy at full speed would take this process's CPU from the requests beside it.
+        CompletableFuture<Void> paced = after(throttle.copyMs(length));
+        Piece piece = ask(new Wanted(key, range.first() + done, length));
         if (!etag.equals(piece.etag())) {
           throw S3Error.preconditionFailed();
         }
         hash.update(ByteBuffer.wrap(piece.bytes()));
         upload.write(ByteBuffer.wrap(piece.bytes()));
+        paced.join();
       }
     } catch (RuntimeException e) {
       upload.abort();
@@ -102,6 +101,10 @@ public final class Copies {
     return upload
         .finish(hash.etag(1), Entry.withHollowBytes(headers, zeros))
         .thenCombine(due, (entry, _) -> entry);
+  }
+
+  private static CompletableFuture<Void> after(long ms) {
+    return new CompletableFuture<Void>().completeOnTimeout(null, ms, TimeUnit.MILLISECONDS);
   }
 
   private static String sourceKey(Request request) {

@@ -15,7 +15,8 @@ import java.util.zip.CRC32C;
  * <p>A key is placed by a hash of its whole name. The exception is a key in a folder that matches
  * {@code together}: only the outermost such folder is hashed, so that one process can list it.
  *
- * @param together matches a folder's whole path, with its last slash
+ * @param together matches a folder's whole path, with its last slash. If a group named {@code by}
+ *     takes part, only that is hashed, so that several folders can share a process.
  */
 public record Layout(List<URI> endpoints, Pattern together) {
   /** The response header by which a store of several processes offers its layout. */
@@ -37,7 +38,8 @@ public record Layout(List<URI> endpoints, Pattern together) {
     Matcher match = together.matcher(key);
     for (int slash = key.indexOf('/'); slash >= 0; slash = key.indexOf('/', slash + 1)) {
       if (match.region(0, slash + 1).matches()) {
-        return Optional.of(match.group());
+        String part = match.namedGroups().containsKey("by") ? match.group("by") : null;
+        return Optional.of(part == null ? match.group() : part);
       }
     }
     return Optional.empty();

@@ -2,7 +2,6 @@ package dev.firth.store.s3;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.store.StoreException;
 import dev.firth.store.http.Reply;
@@ -26,6 +25,7 @@ final class Router {
   private volatile @Nullable Layout layout;
   private volatile boolean heard;
   private volatile boolean padded;
+  private volatile CompletableFuture<?> learning = completedFuture(null);
   private @Nullable CompletableFuture<Reply> probe;
 
   Router(URI origin, S3Caller caller) {
@@ -35,19 +35,20 @@ final class Router {
 
   /**
    * Whether puts need {@link Padding}. That takes a reply from the store, so if none has come yet,
-   * this sends a request that changes nothing.
+   * this sends a request that changes nothing. It also waits for a layout that is on its way, or a
+   * new client's first puts would all pass through one process.
    */
   CompletableFuture<Boolean> padded(String key, Supplier<S3Request> harmless) {
     if (heard) {
-      return completedFuture(padded);
+      return learning.thenApply(_ -> padded);
     }
     return probe(key, harmless)
-        .thenApply(
+        .thenCompose(
             reply -> {
               if (!heard) {
                 throw new StoreException("HTTP " + reply.status(), true);
               }
-              return padded;
+              return learning.thenApply(_ -> padded);
             });
   }
 
@@ -67,10 +68,10 @@ final class Router {
         .send(endpoint, request, patienceMs)
         .thenApply(
             reply -> {
-              recognise(reply);
               if (reply.headers().contains(Layout.HEADER) && asked.compareAndSet(false, true)) {
-                learn();
+                learning = learn();
               }
+              recognise(reply);
               return reply;
             });
   }
@@ -88,23 +89,25 @@ final class Router {
     }
   }
 
-  private void learn() {
-    Futures.on(
-        caller
-            .send(origin, new S3Request(SdkHttpMethod.GET, Layout.PATH), PATIENCE_MS)
-            .thenApply(
-                reply -> {
-                  Outcomes.requireSuccess(reply);
-                  return Json.read(reply.body(), Layout.class);
-                }),
-        offered -> {
-          // A store must not talk its client out of TLS.
-          if (offered.endpoints().stream()
-              .allMatch(e -> origin.getScheme().equals(e.getScheme()))) {
-            caller.shareConnectionsAmong(offered.endpoints().size());
-            layout = offered;
-          }
-        },
-        _ -> asked.set(false));
+  /** Never fails: the next reply asks again. */
+  private CompletableFuture<?> learn() {
+    return caller
+        .send(origin, new S3Request(SdkHttpMethod.GET, Layout.PATH), PATIENCE_MS)
+        .thenAccept(
+            reply -> {
+              Outcomes.requireSuccess(reply);
+              Layout offered = Json.read(reply.body(), Layout.class);
+              // A store must not talk its client out of TLS.
+              if (offered.endpoints().stream()
+                  .allMatch(e -> origin.getScheme().equals(e.getScheme()))) {
+                caller.shareConnectionsAmong(offered.endpoints().size());
+                layout = offered;
+              }
+            })
+        .exceptionally(
+            _ -> {
+              asked.set(false);
+              return null;
+            });
   }
 }
