@@ -1,7 +1,5 @@
 package dev.firth.cluster.flush;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.log.Section;
@@ -78,7 +76,7 @@ final class JobUploads {
 
   /** A stuck table's flush gives up its turn and its debts, or other tables would wait for it. */
   private CompletableFuture<Uploading> takeTurn(FlushJob job) {
-    CompletableFuture<Uploading> turn = store(job);
+    CompletableFuture<Uploading> turn = encodeAndUpload(job);
     return turn.applyToEither(
         job.setAside.thenApply(
             _ -> {
@@ -90,38 +88,9 @@ final class JobUploads {
 
   /** After a failed upload the rows are only in the log. */
   private CompletableFuture<Void> rewrite(FlushJob job, Throwable failure) {
-    SharedFlushes.Request rows =
-        new SharedFlushes.Request(
-            table.ref(),
-            context.self().id(),
-            job.parts,
-            List.of(),
-            job.bytes,
-            job.oldestAckWallMs,
-            job.throughMs);
-    return new Rewrite(context, backlog, table.outline().dataPrefix(), rows, closed)
+    return new Rewrite(context, backlog, account, table, job, closed)
         .after(failure)
         .thenAccept(flush -> stored.accept(job, flush));
-  }
-
-  /** A flush of many files is not left to a helper, which could not answer in time. */
-  private CompletableFuture<Uploading> store(FlushJob job) {
-    if (job.files.cost() > 0) {
-      return encodeAndUpload(job);
-    }
-    return backlog
-        .sharedFlushes()
-        .delegate(job.sections, job.oldestAckWallMs, job.throughMs)
-        .thenCompose(
-            helped -> {
-              if (helped.isEmpty()) {
-                return encodeAndUpload(job);
-              }
-              job.encodedMs = context.loop().nowMs();
-              job.sections.forEach(Section::release);
-              job.sections.clear();
-              return completedFuture(new Uploading(completedFuture(helped.get())));
-            });
   }
 
   /** A flush of very many files leaves the queue of flushes early, as it would block it. */

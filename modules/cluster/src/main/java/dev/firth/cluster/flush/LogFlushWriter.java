@@ -21,8 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Writes a flush from a log on the store, whoever's that is. Rescues, helpers, committers and an
- * owner that writes a flush again all pick their rows here.
+ * Writes a flush from a log on the store, whoever's that is. Rescues, committers and an owner that
+ * writes a flush again all pick their rows here.
  */
 public final class LogFlushWriter {
   private final Context context;

@@ -1,8 +1,13 @@
 package dev.firth.cluster.flush;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTable;
+import dev.firth.cluster.KnownTables;
+import dev.firth.cluster.log.DeadLog;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.Flush;
+import dev.firth.wire.TableRef;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -18,22 +23,26 @@ final class Rewrite {
 
   private final Context context;
   private final Backlog backlog;
+  private final Backlog.Account account;
+  private final TableRef table;
   private final String folder;
-  private final SharedFlushes.Request rows;
+  private final FlushJob job;
   private final BooleanSupplier unwanted;
   private final CompletableFuture<Flush> written = new CompletableFuture<>();
 
-  /** The files belong in the folder. */
   Rewrite(
       Context context,
       Backlog backlog,
-      String folder,
-      SharedFlushes.Request rows,
+      Backlog.Account account,
+      KnownTable table,
+      FlushJob job,
       BooleanSupplier unwanted) {
     this.context = context;
     this.backlog = backlog;
-    this.folder = folder;
-    this.rows = rows;
+    this.account = account;
+    this.table = table.ref();
+    this.folder = table.outline().dataPrefix();
+    this.job = job;
     this.unwanted = unwanted;
   }
 
@@ -47,11 +56,11 @@ final class Rewrite {
     if (unwanted.getAsBoolean()) {
       return;
     }
-    if (backlog.unwritable().contains(rows.table())) {
+    if (backlog.unwritable().contains(table)) {
       context.life().after(RETRY_MS, this::write);
       return;
     }
-    String problem = "a flush of " + rows.table() + " failed: " + Futures.cause(error).getMessage();
+    String problem = "a flush of " + table + " failed: " + Futures.cause(error).getMessage();
     Futures.logFailure(
         backlog
             .unwritable()
@@ -70,11 +79,24 @@ final class Rewrite {
 
   private void write() {
     Futures.on(
-        backlog.sharedFlushes().rewrite(rows),
+        backlog.rewriting().run(job.bytes, this::writeFromLog),
         written::complete,
         error -> {
-          context.storage().damage().report(rows.table().name(), error);
+          context.storage().damage().report(table.name(), error);
           failed(error);
         });
+  }
+
+  private CompletableFuture<Flush> writeFromLog() {
+    backlog.unwritable().requireWritable(table);
+    account.hold(job.bytes);
+    DeadLog log = new DeadLog(context.loop(), context.storage(), context.self().id());
+    return Futures.both(
+            context.streams().load(table),
+            log.named(table, job.parts),
+            (found, parts) ->
+                new LogFlushWriter(context)
+                    .write(found.orElseThrow(() -> KnownTables.gone(table)), log, parts, List.of()))
+        .whenComplete((_, _) -> account.hold(-job.bytes));
   }
 }

@@ -100,6 +100,13 @@ public final class UnwritableTables {
     return !unwritable.isEmpty() && refused(table).isPresent();
   }
 
+  /** Fails if no node can write the table's files. */
+  public void requireWritable(TableRef table) {
+    if (contains(table)) {
+      throw refusal(table);
+    }
+  }
+
   /** What to tell whoever wants a file of such a table written. */
   public FirthException refusal(TableRef table) {
     return new FirthException(

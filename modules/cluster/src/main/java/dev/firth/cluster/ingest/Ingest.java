@@ -308,8 +308,6 @@ public final class Ingest {
     backlog().setBusy(cpu);
     busy = Math.max(cpu, admission.takeFullShare());
     usage = usage.then(new Usage(load, busy), nowMs - lastSampleMs);
-
-    backlog().sharedFlushes().setShortOfRoom(shortOfRoom());
     lastSampleMs = nowMs;
   }
 }

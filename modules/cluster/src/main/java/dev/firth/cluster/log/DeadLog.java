@@ -30,9 +30,9 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Another incarnation's log, as an heir reads and seals it, or as a helper reads it. What it reads
- * is kept for reuse, within bounds: segments' bytes by the {@link ReplayMemory}, and the indexes of
- * a long log by forgetting what is spent.
+ * Another incarnation's log, as an heir reads and seals it, or as others read it. What it reads is
+ * kept for reuse, within bounds: segments' bytes by the {@link ReplayMemory}, and the indexes of a
+ * long log by forgetting what is spent.
  */
 public final class DeadLog {
   /** Enough for the index of all but the busiest segments, and for the whole of a quiet one. */

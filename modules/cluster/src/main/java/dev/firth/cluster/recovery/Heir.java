@@ -7,7 +7,7 @@ import dev.firth.cluster.Member;
 import dev.firth.cluster.bundle.Bundles;
 import dev.firth.cluster.checkpoint.RetiredLogCleaner;
 import dev.firth.cluster.directory.Directory;
-import dev.firth.cluster.flush.SharedFlushes;
+import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.log.ReplayMemory;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
@@ -43,12 +43,12 @@ public final class Heir {
       Health health,
       Directory directory,
       WriteIds ids,
-      SharedFlushes shared,
+      Backlog backlog,
       Bundles bundles) {
     this.context = context;
     this.roster = roster;
     this.health = health;
-    Rescue rescue = new Rescue(context, shared);
+    Rescue rescue = new Rescue(context, backlog);
     ReplayMemory memory = new ReplayMemory(context.bufferBytes());
     context.loop().heap().watch(MemoryUse.DEAD_LOGS, memory::used);
     this.tools = new Takeover.Tools(context, health, directory, rescue, ids, bundles, memory);

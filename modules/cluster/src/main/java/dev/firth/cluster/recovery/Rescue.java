@@ -3,9 +3,9 @@ package dev.firth.cluster.recovery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.flush.FlushWriter;
 import dev.firth.cluster.flush.LogFlushWriter;
-import dev.firth.cluster.flush.SharedFlushes;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Part;
 import dev.firth.runtime.Futures;
@@ -49,7 +49,7 @@ final class Rescue {
 
   private final Context context;
   private final LogFlushWriter writer;
-  private final SharedFlushes shared;
+  private final Backlog backlog;
 
   /** Bounds the rows in memory, over all the logs that this node is rescuing. */
   private final Gate memory;
@@ -57,9 +57,9 @@ final class Rescue {
   /** By incarnation and table, when the oldest row that the head lacked was logged. */
   private final Map<String, Map<TableRef, Long>> oldestWallMs = new HashMap<>();
 
-  Rescue(Context context, SharedFlushes shared) {
+  Rescue(Context context, Backlog backlog) {
     this.context = context;
-    this.shared = shared;
+    this.backlog = backlog;
     this.writer = new LogFlushWriter(context);
     this.memory = new Gate(MemoryUse.RESCUES.of(context.bufferBytes()));
     context.loop().heap().watch(MemoryUse.RESCUES, memory::used);
@@ -90,7 +90,7 @@ final class Rescue {
                     : offer(head, log, flushes, records)
                         .thenApply(
                             next -> {
-                              shared.rescued();
+                              backlog.rescued();
                               return next;
                             })
                         .thenCompose(next -> finish(log, parts, begin(log, next, parts), records)));
@@ -101,7 +101,7 @@ final class Rescue {
     return context
         .streams()
         .load(table)
-        .thenAccept(head -> head.ifPresent(_ -> shared.requireWritable(table)));
+        .thenAccept(head -> head.ifPresent(_ -> backlog.unwritable().requireWritable(table)));
   }
 
   /** The age of the oldest row that is still to be rescued, or 0. */
@@ -167,34 +167,7 @@ final class Rescue {
 
   private CompletableFuture<List<Flush>> flushes(
       StreamTable head, DeadLog log, List<List<Part>> pieces) {
-    boolean hot =
-        pieces.stream().flatMap(List::stream).mapToLong(Part::length).sum() > pieceBytes();
-    return Futures.map(
-        pieces,
-        piece ->
-            hot && !piece.equals(pieces.getFirst())
-                ? share(head, log, piece)
-                : flush(head, log, piece));
-  }
-
-  /** A hot table's rows are getting old, so other nodes write its further pieces meanwhile. */
-  private CompletableFuture<Flush> share(StreamTable head, DeadLog log, List<Part> piece) {
-
-    return shared
-        .delegate(
-            new SharedFlushes.Request(
-                head.ref(),
-                log.incarnation(),
-                piece.stream().map(Part::ref).toList(),
-                head.committed(),
-                piece.stream().mapToLong(Part::length).sum(),
-                piece.getFirst().loggedWallMs(),
-                piece.getLast().throughWallMs()))
-        .thenCompose(
-            helped ->
-                helped
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> flush(head, log, piece)));
+    return Futures.map(pieces, piece -> flush(head, log, piece));
   }
 
   /** Groups the parts after a slot that hold uncommitted rows into flushes of a bounded size. */
@@ -214,7 +187,7 @@ final class Rescue {
     return pieces;
   }
 
-  /** The most rows, in bytes, that one node is given to write of another's log at a time. */
+  /** The most rows, in bytes, in one flush of a rescue. Smaller ones use more cores at once. */
   private long pieceBytes() {
     return FlushWriter.FLUSH_BYTES / 2 / context.loop().scale();
   }
@@ -225,7 +198,7 @@ final class Rescue {
         .run(
             piece.stream().mapToLong(Part::length).sum(),
             () -> {
-              shared.requireWritable(head.ref());
+              backlog.unwritable().requireWritable(head.ref());
               return writer.write(head, log, piece, head.committed());
             })
         .whenComplete((_, error) -> context.storage().damage().report(head.ref().name(), error));

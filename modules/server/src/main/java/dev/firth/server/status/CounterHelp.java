@@ -21,7 +21,6 @@ final class CounterHelp {
       case "segments" -> "Segments that this node has put into its log.";
       case "flushed_files" -> "Parquet files that were written of this node's logged rows.";
       case "flushed_bytes" -> "The size of the Parquet files written of this node's logged rows.";
-      case "shared_flushes" -> "Flushes that others have written for this node, to spare its CPU.";
       case "follower_reads" -> "Reads by offset that this node has served, Kafka's among them.";
       case "follower_log_bytes" -> "Rows that followers got before they were committed.";
       case "follower_file_bytes" -> "Rows that followers got from Parquet files.";
