@@ -9,62 +9,65 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Timing;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks this node's clock against another node's. A hypervisor can stop all of a machine's clocks,
  * which nothing on that machine can see. The node would then date a write before one that another
  * node had already acknowledged. So a write's date counts only once this node has heard a time that
- * each peer read after the write arrived, since any of them may have been stopped with it.
+ * a peer read after the write arrived.
  *
- * <p>That takes a call to each. For one that does not answer, its heartbeat on the store serves.
+ * <p>That takes one call. If the peer does not answer, the next probe of any node serves, or in a
+ * network partition a heartbeat on the store.
  */
 final class ClockCheck {
   private static final String ASK = "time";
 
-  private record Waiter(long sinceMs, Set<Member> unheard, CompletableFuture<Void> checked) {}
+  private record Waiter(long sinceMs, CompletableFuture<Void> checked) {}
 
   private final Context context;
   private final Roster roster;
   private final ClusterClock clock;
-  private final Health health;
+  private final Predicate<Member> seemsWell;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
-  ClockCheck(Context context, Roster roster, ClusterClock clock, Health health) {
+  /** The node that is asked. It stays the same until another answers sooner. */
+  private @Nullable Member peer;
+
+  ClockCheck(Context context, Roster roster, ClusterClock clock, Predicate<Member> seemsWell) {
     this.context = context;
     this.roster = roster;
     this.clock = clock;
-    this.health = health;
+    this.seemsWell = seemsWell;
     context.peers().serve(ASK, _ -> completedFuture(Json.write(clock.time())));
   }
 
-  /** Completes once the clock is at least as late as every live peer's was at this call. */
+  /** Completes once the clock is at least as late as a peer's was at this call. */
   CompletableFuture<Void> check() {
-    List<Member> asked = roster.successors(context.self()).filter(health::seemsWell).toList();
-    Waiter waiter =
-        new Waiter(context.loop().nowMs(), new LinkedHashSet<>(asked), new CompletableFuture<>());
-    waiters.add(waiter);
-    for (Member peer : asked) {
-      Futures.on(
-          context.peers().call(peer.url(), ASK, new byte[0], Timing.PROBE_TIMEOUT_MS),
-          answer -> {
-            clock.hear(Json.read(answer, ClusterClock.Time.class), waiter.sinceMs());
-            waiter.unheard().remove(peer);
-            heard(peer, waiter.sinceMs());
-          },
-          _ -> health.doubt(peer));
+    Member asked = choosePeer();
+    if (asked == null) {
+      return Futures.done();
     }
-    release();
+    Waiter waiter = new Waiter(context.loop().nowMs(), new CompletableFuture<>());
+    waiters.add(waiter);
+    Futures.on(
+        context.peers().call(asked.url(), ASK, new byte[0], Timing.PROBE_TIMEOUT_MS),
+        answer -> {
+          clock.hear(Json.read(answer, ClusterClock.Time.class), waiter.sinceMs());
+          releaseWhile(_ -> !waiter.checked().isDone());
+        },
+        _ -> {});
     return waiter.checked();
   }
 
   /** Notes that the clock has heard a time which that node read after {@code askedMs}. */
   void heard(Member from, long askedMs) {
-    waiters.stream().filter(it -> it.sinceMs() < askedMs).forEach(it -> it.unheard().remove(from));
-    release();
+    if (waiters.peek() instanceof Waiter first && first.sinceMs() < askedMs) {
+      peer = from;
+      releaseWhile(waiter -> waiter.sinceMs() < askedMs);
+    }
   }
 
   /** Takes in the time of a heartbeat that was sent after a moment. */
@@ -76,19 +79,22 @@ final class ClockCheck {
     }
   }
 
-  /** Stops waiting for the nodes that have fallen silent, as those acknowledge nothing. */
+  /** Ends the waits if every other node has fallen silent, as then none acknowledges anything. */
   void review() {
-    for (Waiter waiter : List.copyOf(waiters)) {
-      waiter.unheard().removeIf(peer -> !health.seemsWell(peer));
-      if (context.loop().nowMs() - waiter.sinceMs() > Timing.TRIP_MS) {
-        List.copyOf(waiter.unheard()).forEach(health::doubt);
-      }
+    if (!waiters.isEmpty() && choosePeer() == null) {
+      releaseWhile(_ -> true);
     }
-    release();
   }
 
-  private void release() {
-    while (waiters.peek() instanceof Waiter first && first.unheard().isEmpty()) {
+  private @Nullable Member choosePeer() {
+    if (peer == null || !seemsWell.test(peer)) {
+      peer = roster.successors(context.self()).filter(seemsWell).findFirst().orElse(null);
+    }
+    return peer;
+  }
+
+  private void releaseWhile(Predicate<Waiter> condition) {
+    while (waiters.peek() instanceof Waiter first && condition.test(first)) {
       waiters.remove().checked().complete(null);
     }
   }
