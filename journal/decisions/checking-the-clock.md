@@ -29,7 +29,29 @@ On nodes with no CPU to spare the call matters. With it and the changes to the l
 
 By arithmetic, a node that is cut from all its peers adds about a second to each write. In a cluster of two, a pause of one holds the other's writes for up to 0.9 s.
 
-**What is left.** If a hypervisor stops two nodes at once, one may check its clock against the other. Only an answer from every owner for every segment would rule that out, and each write would then wait for the slowest node of the cluster.
+**What is left.** If a hypervisor stops two nodes at once, one may check its clock against the other. A node cannot know which peers were stopped with it, so only an answer from each that may acknowledge writes rules that out.
+
+## Asking every peer: built, and taken back
+
+The commit "Check the clock against every live peer before a segment" waits for all members that seem well, through the store if need be. With it the story of two stopped nodes passes in all 100 seeds. One seed of each scenario:
+
+| Scenario | Cores, one peer and all | Calls a second | Longest wait of a write |
+|---|---|---|---|
+| `full-survivors`, 6 nodes | 0.8, 0.8 | 238, 310 | |
+| `one-kill`, 6 nodes | 1.2, 1.2 | 774, 857 | 4.2 s, 4.8 s |
+| `one-pause`, 6 nodes | 1.1, 1.2 | 804, 880 | 6.0 s, 6.8 s |
+| `gateways-16` | 7.8, 8.2 | 12,780, 13,829 | 1.0 s, 0.9 s |
+| `gateways-64` | **7.3, 16.7** | **10,690, 31,743** | 1.1 s, 1.0 s |
+
+The cost grows with the square of the nodes. At the same price for each call, each of 1,000 writing nodes would spend over two cores on it, which is all that it has. And by its design every write in the cluster waits for any node that pauses. So it fails, and the next commit reverts it.
+
+| Not built | Why |
+|---|---|
+| Ask only the node's cell | It would cost what `gateways-16` shows, about 5%, and leave the fault. The plan is advice: heirs and moves put a table's buckets outside its cell before its other owners know. |
+| Check once for each flush, which waits for all owners anyway | In a partition the evidence is a heartbeat, which is older than a short stop. And an heir goes by the dates in the log, which would be unchecked. |
+| Put ticks on the store's whole seconds, and date a write by its put's `Date` | All tables would tick together, cuts between ticks would stay open to the fault, and order would depend on the store's clock. |
+
+This is no term, since a node could tell. It stays a known issue.
 
 **Tests.** `StoppedClocksStoriesTest`, whose `aWriteKeepsItsPlaceThoughTwoNodesAreStoppedTogether` is expected to fail.
 
