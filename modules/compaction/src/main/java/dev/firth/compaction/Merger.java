@@ -362,7 +362,11 @@ public final class Merger {
   }
 
   private CompletableFuture<NewFile> upload(Job job, EncodedFile file, boolean full) {
-    String key = DataKey.fresh(job.table.dataPrefix(), context.loop(), job.incarnation, full);
+    String key =
+        context
+            .storage()
+            .quickName(
+                () -> DataKey.fresh(job.table.dataPrefix(), context.loop(), job.incarnation, full));
     String uri = context.storage().uri(key);
     job.keys.add(key);
     return context

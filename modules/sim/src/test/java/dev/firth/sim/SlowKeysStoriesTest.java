@@ -51,7 +51,7 @@ class SlowKeysStoriesTest {
   }
 
   @Stories
-  void aNodeLeavesARecordThatIsSlow(long seed) {
+  void aNodeWhoseRecordIsSlowKeepsItsPlace(long seed) {
     Story story = new Story(seed, 1);
     story.write(story.stream(0));
     String record = NodeRecord.key(story.incarnation(0));
@@ -60,7 +60,8 @@ class SlowKeysStoriesTest {
     slow(story, record::equals);
     story.world.run(30_000);
 
-    assertThat(writers.stop().longestWaitMs).isLessThan(15_000);
+    assertThat(writers.stop().longestWaitMs).isLessThan(4_000);
+    assertThat(NodeRecord.key(story.incarnation(0))).isEqualTo(record);
     story.end();
   }
 

@@ -4,11 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.firth.runtime.Loop;
 import java.util.EnumMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +20,8 @@ final class Requests {
     DELETE
   }
 
-  private final Loop loop;
-  private final Store store;
+  final Loop loop;
+  final Store store;
   private final Hedges smallHedges;
 
   /** One slow segment holds up every write, so the late puts of a merge must not use its hedges. */
@@ -33,14 +32,17 @@ final class Requests {
    */
   private final Hedges renamedHedges;
 
-  private final Losses losses;
+  final Losses losses;
+  final SlowParts slowParts;
+  private final Predicate<String> slow;
   private final RequestBudget reads;
   private final RequestBudget writes;
 
   /** Null if each request has that of its key. */
   private final @Nullable Priority priority;
 
-  Requests(Loop loop, Store store, BooleanSupplier knownLossy) {
+  /** {@code better} makes more requests, and so knows better what ails the store. */
+  Requests(Loop loop, Store store, @Nullable Requests better) {
     this.loop = loop;
     this.store = store;
     this.smallHedges = new Hedges(64);
@@ -48,7 +50,9 @@ final class Requests {
     for (Priority each : Priority.values()) {
       largeHedges.put(each, new Hedges(each.isBackground() ? 3 : 24));
     }
-    this.losses = new Losses(loop, knownLossy);
+    this.losses = new Losses(loop, better == null ? () -> false : better::lossy);
+    this.slowParts = new SlowParts(loop, store);
+    this.slow = better == null ? slowParts::holds : better.slow;
     this.renamedHedges = new Hedges(16, smallHedges);
     this.reads = new RequestBudget(loop);
     this.writes = new RequestBudget(loop);
@@ -63,6 +67,8 @@ final class Requests {
     this.largeHedges = shared.largeHedges;
     this.renamedHedges = shared.renamedHedges;
     this.losses = shared.losses;
+    this.slowParts = shared.slowParts;
+    this.slow = shared.slow;
     this.reads = shared.reads;
     this.writes = shared.writes;
     this.priority = priority;
@@ -79,6 +85,10 @@ final class Requests {
   boolean lossy() {
     long sinceMs = loop.nowMs() - Losses.MEMORY_MS;
     return losses.many() || reads.heldUrgentSince(sinceMs) || writes.heldUrgentSince(sinceMs);
+  }
+
+  boolean isSlow(String key) {
+    return slow.test(key);
   }
 
   int keysPerDelete() {
@@ -102,7 +112,8 @@ final class Requests {
       String key, long bytes, Function<Store, CompletableFuture<T>> request) {
     long scaled = bytes * loop.scale();
     return attempts(
-        Verb.WRITE, key, scaled, Hedges.isSmall(scaled) ? renamedHedges : large(key), request);
+            Verb.WRITE, key, scaled, Hedges.isSmall(scaled) ? renamedHedges : large(key), request)
+        .renaming();
   }
 
   /** One try of a write that counts as {@code cost} requests. */
@@ -130,14 +141,13 @@ final class Requests {
     // seconds.
     Priority rank = read && priority(key) == Priority.COMMIT ? Priority.LOG : priority(key);
     return new Attempts<>(
-        loop,
-        verb.name().toLowerCase(Locale.ROOT) + " " + key,
+        this,
+        verb,
+        key,
         bytes,
         hedges,
-        losses,
         read ? reads : writes,
         verb == Verb.DELETE && !rank.isBackground() ? Priority.UPKEEP : rank,
-        store,
         request);
   }
 

@@ -41,6 +41,8 @@ public final class Storage {
   /** A whole object's size is not known before it is read. */
   static final long RECORD_BYTES = 1 << 20;
 
+  private static final int NAME_TRIES = 8;
+
   private final Loop loop;
   private final Store store;
   private final Requests requests;
@@ -56,23 +58,23 @@ public final class Storage {
   }
 
   public Storage(Loop loop, Store store) {
-    this(loop, store, () -> false);
+    this(loop, store, Level.ofThisRelease());
   }
 
-  /** For a caller with too few requests to tell by itself that the store is {@link #lossy}. */
-  public Storage(Loop loop, Store store, BooleanSupplier knownLossy) {
-    this(loop, store, knownLossy, Level.ofThisRelease());
+  /** For a caller with too few requests to tell what ails the store, which asks the other. */
+  public Storage(Loop loop, Store store, Storage busier) {
+    this(loop, store, busier.requests, Level.ofThisRelease());
   }
 
   /** For a process that goes no higher than this {@link Level}. */
   public Storage(Loop loop, Store store, int highestLevel) {
-    this(loop, store, () -> false, highestLevel);
+    this(loop, store, null, highestLevel);
   }
 
-  private Storage(Loop loop, Store store, BooleanSupplier knownLossy, int highestLevel) {
+  private Storage(Loop loop, Store store, @Nullable Requests better, int highestLevel) {
     this.loop = loop;
     this.store = store;
-    this.requests = new Requests(loop, store, knownLossy);
+    this.requests = new Requests(loop, store, better);
     this.damage = new Damage(loop);
     this.stuckPuts = new StuckPuts(loop);
     this.marks = new Marks(loop, this);
@@ -124,6 +126,30 @@ public final class Storage {
    */
   public boolean lossy() {
     return requests.lossy();
+  }
+
+  /** Whether a key lies on a part of the store that has lately been slow. Any thread may ask. */
+  public boolean isSlow(String key) {
+    return requests.isSlow(key);
+  }
+
+  public boolean hasSlowParts() {
+    return requests.slowParts.any();
+  }
+
+  /** Whether {@link #isSlow} can tell of a key that has never been asked for. */
+  public boolean knowsProcesses() {
+    return store.processes() > 1;
+  }
+
+  /** One of these new names that does not lie on a slow part of the store. */
+  public String quickName(Supplier<String> names) {
+    String name = names.get();
+    // All names may lie in a folder that one process holds.
+    for (int tries = 1; tries < NAME_TRIES && isSlow(name); tries++) {
+      name = names.get();
+    }
+    return name;
   }
 
   public Damage damage() {
@@ -244,7 +270,7 @@ public final class Storage {
         store -> {
           String key =
               tries.entrySet().stream()
-                  .filter(earlier -> earlier.getValue().isDone())
+                  .filter(earlier -> earlier.getValue().isDone() && !isSlow(earlier.getKey()))
                   .map(Map.Entry::getKey)
                   .findFirst()
                   .orElseGet(() -> tries.isEmpty() ? first : others.get());

@@ -86,6 +86,16 @@ public interface Store {
     return false;
   }
 
+  /** How many processes the keys are spread over, if this client can tell. Otherwise 1. */
+  default int processes() {
+    return 1;
+  }
+
+  /** The number of the process that holds a key. */
+  default int processOf(String key) {
+    return 0;
+  }
+
   /** The URI that keys are relative to, such as {@code s3://bucket/prefix/}. */
   String root();
 

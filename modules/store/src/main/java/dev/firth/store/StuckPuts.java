@@ -5,16 +5,17 @@ import static java.util.stream.Collectors.toList;
 
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks overdue and failed puts, to tell whether this node cannot write some kind of object. If
@@ -102,14 +103,13 @@ public final class StuckPuts {
     return troubled.values().stream().mapToLong(p -> loop.nowMs() - p.sinceMs()).max().orElse(0);
   }
 
-  /**
-   * When a put under a prefix was first overdue after a time, whatever became of others like it.
-   */
-  public OptionalLong overdueSinceMs(String prefix, long afterMs) {
+  /** The put under a prefix that was first overdue after a time, whatever became of others. */
+  public @Nullable Stuck firstOverdue(String prefix, long afterMs) {
     return troubled.values().stream()
         .filter(put -> put.key().startsWith(prefix) && put.sinceMs() > afterMs)
-        .mapToLong(Put::sinceMs)
-        .min();
+        .min(Comparator.comparingLong(Put::sinceMs))
+        .map(put -> new Stuck(put.key(), put.sentMs(), put.sinceMs(), 1))
+        .orElse(null);
   }
 
   /** Only trouble that began after a time counts, so that older trouble cannot hide it. */

@@ -162,7 +162,9 @@ final class FlushUpload {
   }
 
   private String freshKey() {
-    return DataKey.fresh(table.dataPrefix(), context.loop(), incarnation, false);
+    return context
+        .storage()
+        .quickName(() -> DataKey.fresh(table.dataPrefix(), context.loop(), incarnation, false));
   }
 
   private CompletableFuture<String> put(String key, EncodedFile file) {

@@ -161,6 +161,7 @@ public final class UnwritableTables {
               if (here
                   || landedLateMs.containsKey(prefixOf(folder))
                   || context.storage().lossy()
+                  || context.storage().isSlow(folder)
                   || !(health instanceof Health judge)
                   || !judge.inTouch()) {
                 return completedFuture(false);
@@ -247,7 +248,10 @@ public final class UnwritableTables {
    * The file is named as a flush's is, so one that is left among those is collected as an orphan.
    */
   private CompletableFuture<Boolean> put(String folder, int tries) {
-    String key = DataKey.fresh(folder, context.loop(), context.self().id(), false);
+    String key =
+        context
+            .storage()
+            .quickName(() -> DataKey.fresh(folder, context.loop(), context.self().id(), false));
     long sentMs = context.loop().nowMs();
     return context
         .storage()

@@ -27,6 +27,11 @@ public interface LogGuard {
         }
 
         @Override
+        public boolean checkIsSlow() {
+          return false;
+        }
+
+        @Override
         public void reached(long position) {}
       };
 
@@ -38,6 +43,9 @@ public interface LogGuard {
 
   /** Runs beside each segment's put. Fails if the store has come back with an old or empty disk. */
   CompletableFuture<?> checkStore();
+
+  /** Whether {@link #checkStore} reads from a slow part of the store. */
+  boolean checkIsSlow();
 
   /** The log is durable below this slot, and its writers are about to be told. */
   void reached(long position);

@@ -1,7 +1,7 @@
 package dev.firth.cluster.log;
 
 import dev.firth.cluster.Context;
-import dev.firth.cluster.FlowLimits;
+import dev.firth.runtime.Timing;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,45 +13,34 @@ import org.jspecify.annotations.Nullable;
  * Keeps writes out of the log slots whose keys lie on a slow part of the store. Only an unbroken
  * prefix is acknowledged, so one slow slot in eight would delay every write.
  *
- * <p>While some puts are slow and others are not, it reads the slots that lie ahead, and fills each
- * one that is slow to answer with an empty segment. That has landed by the time the log gets there.
- * To heirs and other readers it is a segment like any other.
+ * <p>It fills each such slot ahead with an empty segment, which has landed by the time the log gets
+ * there, and costs that part of the store far less than rows would. To heirs and other readers it
+ * is a segment like any other. Where the client cannot tell which process holds a key, the slots
+ * ahead are read to find the slow ones, for a while after the log has met one.
  */
 final class SlowSlots {
-  /** A request that is merely lost has been overtaken by its hedge by then. */
-  private static final long SLOW_MS = FlowLimits.LOG_MS + 100;
-
-  /** A large segment gets longer, so that a full link does not set off probes. */
-  private static final long SLOW_BYTES_PER_MS = 5_000;
-
-  /** Five seconds of a busy log. A node gives way over a slot that is slower than that. */
+  /** Five seconds of a busy log. */
   static final int LEAD_SLOTS = 96;
 
-  /**
-   * Looking ahead starts with two slow slots within this time, and ends this long after the last.
-   */
-  private static final long MEMORY_MS = 30_000;
+  /** If most slots are slow, skipping some is of no use. */
+  private static final int MAX_FILLERS = LEAD_SLOTS / 3;
 
-  /** A filler needs so many quick probes. If most slots are slow, skipping some is of no use. */
-  private static final int QUICK_PER_FILLER = 2;
-
-  /**
-   * A node that is short of CPU has slow puts too, and would choke on a burst of reads that each
-   * open a connection.
-   */
+  /** A node that is short of CPU would choke on a burst of reads that each open a connection. */
   private static final int MAX_PROBES = 12;
+
+  /** A log that has had no write for so long needs no fillers. */
+  private static final long IDLE_MS = 3_000;
 
   private final Context context;
   private final LongSupplier position;
   private final LongFunction<CompletableFuture<Boolean>> putFiller;
   private final Map<Long, CompletableFuture<Boolean>> fillers = new HashMap<>();
   private long openSlot;
+  private long reachedMs;
+  private boolean looking;
   private long probedSlot;
   private int probes;
-  private int quickProbes;
-  private boolean lastPutWasQuick;
-  private long lastSlowMs = Long.MIN_VALUE / 2;
-  private long activeUntilMs = Long.MIN_VALUE;
+  private long probeUntilMs = Long.MIN_VALUE;
 
   /** {@code putFiller} answers whether the slot then holds the filler, and not a seal. */
   SlowSlots(
@@ -61,67 +50,57 @@ final class SlowSlots {
     this.putFiller = putFiller;
   }
 
-  /** Times a segment's put, which has just been sent. */
-  void follow(CompletableFuture<?> put, long bytes) {
-    context
-        .life()
-        .after(
-            SLOW_MS + bytes * context.loop().scale() / SLOW_BYTES_PER_MS,
-            () -> {
-              if (!put.isDone() && lastPutWasQuick) {
-                foundSlow();
-                lookAhead();
-              }
-              lastPutWasQuick = put.isDone();
-            });
-  }
-
   /** The put of a slot's filler, if it has one. Otherwise the slot is now open for writes. */
   @Nullable CompletableFuture<Boolean> reach(long slot) {
     openSlot = slot;
-    lookAhead();
+    reachedMs = context.loop().nowMs();
+    if (!looking) {
+      looking = true;
+      context.life().after(Timing.TRIP_MS, this::lookAhead);
+    }
     return fillers.remove(slot);
   }
 
+  /** Fills the slow slots ahead, over and over while the log is in use. */
   private void lookAhead() {
+    long end = Math.min(openSlot + LEAD_SLOTS, position.getAsLong() + LogWriter.MOST_SLOTS_AHEAD);
+    if (context.storage().hasSlowParts()) {
+      for (long slot = position.getAsLong() - 1; slot < end; slot++) {
+        if (context.storage().isSlow(key(slot))) {
+          probeUntilMs = context.loop().nowMs() + Timing.MEMORY_MS;
+          if (slot > openSlot && fillers.size() < MAX_FILLERS) {
+            fillers.computeIfAbsent(slot, putFiller::apply);
+          }
+        }
+      }
+    }
+    probeAhead();
+    looking = context.loop().nowMs() - reachedMs < IDLE_MS;
+    if (looking) {
+      context.life().after(Timing.TRIP_MS, this::lookAhead);
+    }
+  }
+
+  private void probeAhead() {
     probedSlot = Math.max(probedSlot, openSlot);
-    while (context.loop().nowMs() < activeUntilMs
+    while (!context.storage().knowsProcesses()
+        && context.loop().nowMs() < probeUntilMs
         && probedSlot < openSlot + LEAD_SLOTS
         && probes < MAX_PROBES) {
-      probe(++probedSlot);
+      probes++;
+      var _ =
+          context
+              .storage()
+              .getRange(key(++probedSlot), 0, 1)
+              .whenComplete(
+                  (_, _) -> {
+                    probes--;
+                    context.life().after(0, this::probeAhead);
+                  });
     }
   }
 
-  private void foundSlow() {
-    long nowMs = context.loop().nowMs();
-    if (nowMs - lastSlowMs < MEMORY_MS) {
-      activeUntilMs = nowMs + MEMORY_MS;
-    }
-    lastSlowMs = nowMs;
-  }
-
-  private void probe(long slot) {
-    CompletableFuture<?> read =
-        context.storage().getRange(Segment.key(context.self().id(), slot), 0, 1);
-    probes++;
-    var _ =
-        read.whenComplete(
-            (_, _) -> {
-              probes--;
-              context.life().after(0, this::lookAhead);
-            });
-    context.life().after(SLOW_MS, () -> judge(slot, read.isDone()));
-  }
-
-  private void judge(long slot, boolean quick) {
-    if (quick) {
-      quickProbes = Math.min(LEAD_SLOTS / 2, quickProbes + 1);
-    } else if (quickProbes >= QUICK_PER_FILLER
-        && slot > openSlot
-        && slot < position.getAsLong() + LogWriter.MOST_SLOTS_AHEAD) {
-      quickProbes -= QUICK_PER_FILLER;
-      foundSlow();
-      fillers.put(slot, putFiller.apply(slot));
-    }
+  private String key(long slot) {
+    return Segment.key(context.self().id(), slot);
   }
 }

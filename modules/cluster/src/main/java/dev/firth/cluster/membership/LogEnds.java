@@ -56,6 +56,11 @@ public final class LogEnds implements LogGuard {
   }
 
   @Override
+  public boolean checkIsSlow() {
+    return NodeRecord.isSlow(context.storage(), context.self());
+  }
+
+  @Override
   public void reached(long position) {
     heartbeat.logReached(position);
     List<Member> heirs = health.heirs(context.self());

@@ -42,6 +42,11 @@ public record NodeRecord(
     return "nodes/" + incarnation;
   }
 
+  /** Whether a node's record lies on a slow part of the store, which makes its heartbeats late. */
+  static boolean isSlow(Storage storage, Member member) {
+    return storage.isSlow(key(member.id()));
+  }
+
   /** Whatever names an incarnation was written after its record, so a missing one is damage. */
   public static CompletableFuture<Stored<NodeRecord>> read(Storage storage, String incarnation) {
     String key = key(incarnation);

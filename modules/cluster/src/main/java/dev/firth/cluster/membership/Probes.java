@@ -244,6 +244,9 @@ final class Probes {
       return reaches(member);
     }
     if (request.read() instanceof String key) {
+      if (context.storage().isSlow(key)) {
+        return completedFuture(false);
+      }
       // One read goes ahead, since each would hold a connection to a store machine that has
       // stalled. If it comes back after the trial is over, the rest would tell nobody anything.
       List<String> rest = Collections.nCopies(TRIAL_READS - 1, key);

@@ -16,11 +16,12 @@ import java.util.function.Consumer;
  * Finds out whether a slow request means that this node has lost part of the store, though not the
  * part that takes its heartbeats.
  *
- * <p>It reads that key again and again on the heartbeats' own connections. The loss is certain if
- * several heartbeats land while none of those reads is answered, which a full link or a busy node
- * does not cause, and if a witness reads the key before and after that, which trouble in the store
- * itself does not allow. If the witnesses are cut off too, their silence stands in for that. Such a
- * node can finish nothing, so it gives way however many others have.
+ * <p>It reads that key on the heartbeats' own connections, and goes on doing so only if witnesses
+ * do not find it slow too. The loss is certain if several heartbeats land while none of those reads
+ * is answered, which a full link or a busy node does not cause, and if a witness reads the key
+ * before and after that, which trouble in the store itself does not allow. If the witnesses are cut
+ * off too, their silence stands in for that. Such a node can finish nothing, so it gives way
+ * however many others have.
  */
 final class StoreCheck {
   /** What witnesses say of a key. */
@@ -71,7 +72,7 @@ final class StoreCheck {
     }
     looking = true;
     CompletableFuture<Void> answered = new CompletableFuture<>();
-    keepReading(key, answered);
+    read(key, answered);
     List<Member> witnesses = health.witnesses(context.self(), Health.WITNESSES / 2);
     Set<Member> silent = new HashSet<>(witnesses);
     // Most slow requests are only unlucky, and those must not cost any other node a read.
@@ -80,9 +81,8 @@ final class StoreCheck {
             .thenCompose(outrun -> askIf(outrun, key, witnesses, silent))
             .thenCompose(
                 before -> {
-                  if (before == Testimony.READABLE) {
-                    // The key may have come back only now, while the earlier reads still hang.
-                    read(key, answered);
+                  if (before != Testimony.NONE) {
+                    keepReading(key, answered);
                   }
                   return outrun(answered, before == Testimony.NONE ? 0 : patience());
                 })

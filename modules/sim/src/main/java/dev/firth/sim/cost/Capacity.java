@@ -7,12 +7,16 @@ import dev.firth.sim.world.World;
  */
 final class Capacity {
   private final World world;
-  private final double perMs;
+  private double perMs;
   private double freeAtMs;
 
   Capacity(World world, double perSecond) {
     this.world = world;
     this.perMs = perSecond / 1_000;
+  }
+
+  void setRate(double perSecond) {
+    perMs = perSecond / 1_000;
   }
 
   /** Queues some units, and tells how long it is until they have been served. */

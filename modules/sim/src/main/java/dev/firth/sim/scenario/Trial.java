@@ -147,6 +147,20 @@ final class Trial {
     rig.faults().delay(request -> keys.test(request.key()), leastMs, mostMs, ms);
   }
 
+  /** The store's first process answers after a time between the two. */
+  void slowStoreProcess(long leastMs, long mostMs, long ms) {
+    slowStore(datacenter.store()::firstHolds, leastMs, mostMs, ms);
+  }
+
+  /**
+   * The store's first process is left with a part of its CPU, so that whatever it is sent queues.
+   */
+  void starveStoreProcess(double part, long ms) {
+    say("a process of the store is short of CPU for " + ms + " ms");
+    datacenter.store().starveFirst(part);
+    world.after(ms, () -> datacenter.store().starveFirst(1));
+  }
+
   void throttleStore(int writesPerS) {
     say("the store takes " + writesPerS + " writes a second");
     datacenter.store().limitWrites(writesPerS);

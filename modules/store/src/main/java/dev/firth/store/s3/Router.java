@@ -6,9 +6,11 @@ import dev.firth.runtime.Json;
 import dev.firth.store.StoreException;
 import dev.firth.store.http.Reply;
 import java.net.URI;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.SdkHttpMethod;
 
@@ -22,7 +24,7 @@ final class Router {
   private final URI origin;
   private final S3Caller caller;
   private final AtomicBoolean asked = new AtomicBoolean();
-  private volatile @Nullable Layout layout;
+  private volatile Layout layout;
   private volatile boolean heard;
   private volatile boolean padded;
   private volatile CompletableFuture<?> learning = completedFuture(null);
@@ -31,6 +33,11 @@ final class Router {
   Router(URI origin, S3Caller caller) {
     this.origin = origin;
     this.caller = caller;
+    this.layout = new Layout(List.of(origin), Pattern.compile(""));
+  }
+
+  Layout layout() {
+    return layout;
   }
 
   /**
@@ -63,7 +70,7 @@ final class Router {
   /** Sends a request that concerns this key, or keys that start with it. */
   CompletableFuture<Reply> send(String key, S3Request request, long patienceMs) {
     Layout known = layout;
-    URI endpoint = known == null ? origin : known.endpoints().get(known.holder(key));
+    URI endpoint = known.endpoints().get(known.holder(key));
     return caller
         .send(endpoint, request, patienceMs)
         .thenApply(

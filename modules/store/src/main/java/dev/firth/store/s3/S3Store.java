@@ -104,6 +104,16 @@ public final class S3Store implements NetworkStore, AutoCloseable {
   }
 
   @Override
+  public int processes() {
+    return router.layout().endpoints().size();
+  }
+
+  @Override
+  public int processOf(String key) {
+    return router.layout().holder(prefix + key);
+  }
+
+  @Override
   public CompletableFuture<Optional<Blob>> get(String key) {
     return send(key, request(SdkHttpMethod.GET, key)).thenApply(Outcomes::object);
   }
