@@ -73,3 +73,5 @@ def correct_streamed_rows(cluster: DevCluster, sql: Sql, table: str) -> None:
             end += 2
 
     assert sql(f"SELECT n FROM {table} ORDER BY n") == [[-1], *([n] for n in range(1, end))]
+    cluster.firth("table", "alter", table, "--set=firth.latest-by=n")
+    assert sql(f"SELECT robot, n FROM {table}__latest") == [["r1", end - 1]]

@@ -169,7 +169,7 @@ final class FileEraser {
                                 doubtful ->
                                     erased.isEmpty() && doubtful.isEmpty() && !mayHide
                                         ? completedFuture(Optional.empty())
-                                        : deletedPositions(live, deletes)
+                                        : deletedPositions(sourceOfDeletes, live, deletes)
                                             .thenCompose(
                                                 deleted -> {
                                                   requireNoDoubt(data, doubtful, erased, deleted);
@@ -192,7 +192,9 @@ final class FileEraser {
         source,
         live.file().location(),
         live.file().fileSizeInBytes(),
-        file -> deletedPositions(live, deletes).thenCompose(gone -> copy(job, live, file, gone)));
+        file ->
+            deletedPositions(sourceOfDeletes, live, deletes)
+                .thenCompose(gone -> copy(job, live, file, gone)));
   }
 
   /** A doubtful row may as well be another's, so a person decides. */
@@ -306,7 +308,8 @@ final class FileEraser {
   }
 
   /** Delete files name a data file by its URI, so they would not apply to its copy. */
-  private CompletableFuture<BitSet> deletedPositions(LiveFile live, List<DeleteEntry> deletes) {
+  static CompletableFuture<BitSet> deletedPositions(
+      ParquetObject.Source source, LiveFile live, List<DeleteEntry> deletes) {
     DataFile data = live.file();
     BitSet positions = new BitSet();
     return Batched.each(
@@ -316,7 +319,7 @@ final class FileEraser {
             1,
             delete ->
                 ParquetObject.use(
-                    sourceOfDeletes,
+                    source,
                     delete.uri(),
                     delete.bytes(),
                     file -> addDeleted(file, data, positions)))

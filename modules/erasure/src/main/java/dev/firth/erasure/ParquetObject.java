@@ -22,8 +22,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -203,27 +205,37 @@ final class ParquetObject {
       int fieldId,
       BitSet positions,
       ObjIntConsumer<@Nullable Object> action) {
+    return scan(schema, mapping, positions, Map.of(fieldId, action));
+  }
+
+  /** The same for several fields, by their IDs, in one pass over the file. */
+  CompletableFuture<Void> scan(
+      Schema schema,
+      @Nullable NameMapping mapping,
+      BitSet positions,
+      Map<Integer, ObjIntConsumer<@Nullable Object>> actions) {
+    List<ChunkValues> scanners = new ArrayList<>();
+    BiConsumer<Integer, ObjIntConsumer<@Nullable Object>> plan =
+        (fieldId, action) -> {
+          var selection = FileFields.select(schema(), List.of(schema), mapping, fieldId::equals);
+          if (selection.leaves().isEmpty()) {
+            positions.stream().forEach(position -> action.accept(null, position));
+            return;
+          }
+          groups.stream()
+              .filter(group -> !group.within(positions).isEmpty())
+              .map(group -> chunk(group, selection, 0))
+              .forEach(
+                  chunk ->
+                      scanners.add(scanner(chunk, schema.findType(fieldId), positions, action)));
+        };
     return source
         .context
         .loop()
         .background(
             () -> {
-              var selection =
-                  FileFields.select(schema(), List.of(schema), mapping, id -> id == fieldId);
-              if (selection.leaves().isEmpty()) {
-                positions.stream().forEach(position -> action.accept(null, position));
-                return List.<ChunkValues>of();
-              }
-              return groups.stream()
-                  .filter(group -> !group.within(positions).isEmpty())
-                  .map(
-                      group ->
-                          scanner(
-                              chunk(group, selection, 0),
-                              schema.findType(fieldId),
-                              positions,
-                              action))
-                  .toList();
+              actions.forEach(plan);
+              return scanners;
             })
         .thenCompose(this::visit);
   }

@@ -13,6 +13,7 @@ import dev.firth.compaction.PositionDeletes;
 import dev.firth.compaction.Standing;
 import dev.firth.compaction.Throttle;
 import dev.firth.runtime.Futures;
+import dev.firth.tables.LatestRows;
 import dev.firth.tables.TableFiles.Version;
 import dev.firth.tables.iceberg.Definition;
 import dev.firth.tables.rules.UpkeepRules;
@@ -31,6 +32,7 @@ final class TableMaintenance {
   private final TableName name;
   private final Dispatcher dispatcher;
   private final Erasures erasures;
+  private final LatestUpkeep latest;
   private final Compaction compaction;
   private final Retention retention;
   private final Function<String, CompletableFuture<Standing>> standingOf;
@@ -52,12 +54,14 @@ final class TableMaintenance {
       Dispatcher dispatcher,
       PositionDeletes deletes,
       Erasures erasures,
+      LatestUpkeep latest,
       FileAges ages,
       Function<String, CompletableFuture<Standing>> standingOf) {
     this.context = context;
     this.name = name;
     this.dispatcher = dispatcher;
     this.erasures = erasures;
+    this.latest = latest;
     this.compaction = new Compaction(context, merger, dispatcher, deletes, throttle);
     this.retention = new Retention(context, ages);
     this.standingOf = standingOf;
@@ -110,6 +114,9 @@ final class TableMaintenance {
     }
     observe(version);
     erasures.resume(version);
+    if (table.properties().containsKey(LatestRows.PROPERTY)) {
+      latest.resume(name);
+    }
     UpkeepRules rules = UpkeepRules.of(table.properties(), table.schema());
     boolean streams = !version.committed().isEmpty();
     if (!context.owners().hasRoomForUpkeep()) {

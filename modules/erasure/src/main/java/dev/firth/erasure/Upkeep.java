@@ -29,9 +29,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compacts small files, drops rows that are too old, runs erasures and finds orphaned files, in the
- * tables that this node tends. It also merges files for other nodes' tables. Nothing here is on the
- * path of a write, and a node that is short of room leaves the merging to others. Used on the loop.
+ * Compacts small files, drops rows that are too old, runs erasures, keeps latest rows and finds
+ * orphaned files, in the tables that this node tends. It also merges files for other nodes' tables.
+ * Nothing here is on the path of a write, and a node that is short of room leaves the merging to
+ * others. Used on the loop.
  */
 public final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
@@ -46,6 +47,7 @@ public final class Upkeep {
   private final Erasures erasures;
   private final FileAges ages;
   private final DeleteApplier deletes;
+  private final LatestUpkeep latest;
   private final Gate visits = new Gate(TABLES_AT_ONCE);
   private final Map<TableName, TableMaintenance> tended = new HashMap<>();
   private List<TableName> names = List.of();
@@ -73,6 +75,7 @@ public final class Upkeep {
     this.erasures = new Erasures(context, tables.erasures(), otherCopies, peers, eraser);
     this.ages = eraser.ages(erasures.leftovers());
     this.deletes = new DeleteApplier(context, eraser, erasures.leftovers());
+    this.latest = new LatestUpkeep(context, tables.latest(), name -> !stopped && tends(name));
     tables.pauses().answerWith(this::pauseMs);
   }
 
@@ -130,7 +133,7 @@ public final class Upkeep {
     if (tends(name) && !tended.containsKey(name)) {
       TableMaintenance table =
           new TableMaintenance(
-              context, name, merger, dispatcher, deletes, erasures, ages, standingOf);
+              context, name, merger, dispatcher, deletes, erasures, latest, ages, standingOf);
       tended.put(name, table);
       after(context.loop().random().nextLong(context.pace().glanceMs()), () -> visit(name, table));
     }

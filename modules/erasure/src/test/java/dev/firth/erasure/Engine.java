@@ -54,7 +54,7 @@ import org.apache.iceberg.types.Types;
 
 /** An outside engine: Iceberg's own library, reading and committing through the node's catalog. */
 final class Engine implements TableOperations {
-  private static final String TABLES = "v1/namespaces/fleet/tables";
+  static final String TABLES = "v1/namespaces/fleet/tables";
   private static final Schema SCHEMA =
       new Schema(
           required(1, "robot", Types.IntegerType.get()),
@@ -71,7 +71,11 @@ final class Engine implements TableOperations {
   /** Whether its commits replace the table, and so require nothing of the main branch. */
   boolean replaces;
 
+  /** The rights of its token. */
+  Access access = Access.OPEN;
+
   private final OneNode node;
+  private String name = "events";
   private TableMetadata current;
 
   /** Creates the table, with these properties and their values besides its bucket key. */
@@ -88,6 +92,13 @@ final class Engine implements TableOperations {
 
   private Engine(Engine catalog) {
     this.node = catalog.node;
+  }
+
+  /** An engine for another name in the namespace. */
+  Engine on(String otherName) {
+    Engine other = new Engine(this);
+    other.name = otherName;
+    return other;
   }
 
   /** Opens the table as Iceberg's Java library does if its catalog has a token. */
@@ -298,7 +309,7 @@ final class Engine implements TableOperations {
 
   @Override
   public TableMetadata refresh() {
-    JsonNode loaded = call("GET", TABLES + "/events", new byte[0]);
+    JsonNode loaded = call("GET", TABLES + "/" + name, new byte[0]);
     current =
         TableMetadataParser.fromJson(
             loaded.get("metadata-location").asText(), loaded.get("metadata"));
@@ -321,7 +332,7 @@ final class Engine implements TableOperations {
       // It plays another library, which does not put the Java one's name in its summaries.
       json = json.replace("iceberg-version", "library");
     }
-    call("POST", TABLES + "/events", json.getBytes(UTF_8));
+    call("POST", TABLES + "/" + name, json.getBytes(UTF_8));
     refresh();
   }
 
@@ -351,15 +362,17 @@ final class Engine implements TableOperations {
     };
   }
 
-  private JsonNode call(String method, String path, byte[] body) {
+  JsonNode call(String method, String path, byte[] body) {
     return call(method, path, Map.of(), body);
   }
 
   private JsonNode call(String method, String path, Map<String, String> query, byte[] body) {
     ApiRequest request =
-        new ApiRequest(method, List.of(path.split("/")), query, headers, body, Access.OPEN);
+        new ApiRequest(method, List.of(path.split("/")), query, headers, body, access);
     ApiResponse response = node.loop.await(node.tables.catalog().handle(request));
-    if (response.status() != 200) {
+    if (response.status() == 204) {
+      return Json.MAPPER.nullNode();
+    } else if (response.status() != 200) {
       throw new IllegalStateException(new String(response.body(), UTF_8));
     }
     return Json.read(response.body(), JsonNode.class);

@@ -26,6 +26,7 @@ import dev.firth.tables.StreamTable;
 import dev.firth.tables.assembly.Tables;
 import dev.firth.tables.iceberg.DataKey;
 import dev.firth.tables.iceberg.Keys;
+import dev.firth.tables.latest.LatestTables;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Request;
@@ -40,6 +41,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -69,6 +71,7 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   /** The log segments that erasures wait for. */
   final List<String> logs = new ArrayList<>();
 
+  private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new HashMap<>();
   private final Map<Integer, Long> ends = new HashMap<>();
 
   /** Runs once, when a compaction has uploaded its files and is about to commit them. */
@@ -82,6 +85,9 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
 
   /** So does a put of a manifest. */
   Supplier<CompletableFuture<Void>> manifestPuts = Futures::done;
+
+  /** Whether the store fails every put of latest rows. */
+  boolean failsLatestRows;
 
   private final ByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
 
@@ -106,6 +112,12 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
     InvocationHandler handler =
         (_, method, arguments) ->
             switch (method.getName()) {
+              case String name
+                  when failsLatestRows
+                      && name.startsWith("put")
+                      && arguments[0] instanceof String key
+                      && key.contains(".latest") ->
+                  failedFuture(new IllegalStateException("The put is refused"));
               case String name
                   when name.equals("getRange")
                       && arguments[0] instanceof String key
@@ -266,17 +278,26 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   }
 
   @Override
+  public Optional<Peer> tender(String name) {
+    return Optional.of(self());
+  }
+
+  @Override
   public String incarnation() {
     return SELF;
   }
 
   @Override
   public CompletableFuture<byte[]> call(String url, String operation, byte[] body, long limitMs) {
-    return failedFuture(new UnsupportedOperationException("There is no other node"));
+    return url.equals(self().url()) && operation.equals(LatestTables.WAKE)
+        ? handlers.get(operation).apply(body)
+        : failedFuture(new UnsupportedOperationException("There is no other node"));
   }
 
   @Override
-  public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {}
+  public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {
+    handlers.put(operation, handler);
+  }
 
   @Override
   public void forward(String url, Request request, Consumer<Answer> callback) {

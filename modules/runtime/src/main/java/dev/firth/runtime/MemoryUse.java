@@ -61,6 +61,8 @@ public enum MemoryUse {
    * The copy that an erasure builds of another writer's file. The pages that it reads come on top.
    */
   ERASURES(Kind.YIELDING, 1, 6),
+  /** The keys and the files of latest rows that are being made. The pages read come on top. */
+  LATEST_ROWS(Kind.YIELDING, 1, 3),
   /** The footers of imported files that are being checked. Their pages come on top. */
   IMPORT_CHECKS(Kind.YIELDING, 1, 8),
   /** The manifest entries of those files. */

@@ -86,6 +86,7 @@ public record Head(
    * @param imported what imports have done to it
    * @param hold keeps compaction and retention waiting for an engine
    * @param erasures those under way, by ID
+   * @param latest null unless it keeps each key's latest row
    * @param committer the node that swaps this head; null until the table's first change
    * @param standIns the next committers, in order
    */
@@ -100,6 +101,7 @@ public record Head(
       Imported imported,
       RewriteHold hold,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, ErasureMark> erasures,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LatestRows latest,
       @Nullable Peer committer,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Peer> standIns) {
     public Table {
@@ -121,6 +123,7 @@ public record Head(
           imported,
           hold,
           erasures,
+          latest,
           committer,
           standIns);
     }
@@ -138,6 +141,7 @@ public record Head(
           imported,
           hold,
           erasures,
+          null,
           null,
           List.of());
     }

@@ -41,6 +41,10 @@ final class CounterHelp {
       case "compactions_lost" -> "Merges that were dropped, as their files had changed meanwhile.";
       case "compacted_files" -> "Files that this node's merges have replaced.";
       case "compacted_bytes" -> "The size of the files that this node's merges have written.";
+      case "latest_rounds" -> "Versions of tables' latest rows that this node has made.";
+      case "latest_rebuilds" -> "Times that latest rows were gathered from their whole source.";
+      case "latest_searches" ->
+          "Times that a source was searched for keys whose latest rows had gone.";
       case "erased_rows" -> "Rows that this node has removed from files for erasures.";
       case "aged_out_files" ->
           "Files that were removed, as their rows had outlived their retention.";

@@ -29,6 +29,7 @@ import dev.firth.tables.garbage.Collector;
 import dev.firth.tables.head.Heads;
 import dev.firth.tables.history.Thinner;
 import dev.firth.tables.iceberg.Keys;
+import dev.firth.tables.latest.LatestTables;
 import dev.firth.wire.TableName;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,7 @@ public final class Tables {
   private final DamageNews damageNews;
   private final Thinner thinner;
   private final TableErasures erasures;
+  private final LatestTables latest;
   private final Collector collector;
   private final Replay replay;
   private Loop.Timer forgetting = () -> {};
@@ -88,8 +90,10 @@ public final class Tables {
     thinner = new Thinner(context, commits, graceMs);
     erasures = new TableErasures(context, commits, thinner);
     BoundsMender mender = new BoundsMender(context, commits);
+    latest = new LatestTables(context, commits, peers);
     catalog =
-        new RestCatalog(context, commits, thinner, mender, readerConfig, answerBytes, graceMs);
+        new RestCatalog(
+            context, commits, thinner, mender, latest, readerConfig, answerBytes, graceMs);
     pauses = new CompactionPauses(peers, owners);
     files = new Rewrites(context, commits);
     streams = new Streams(context, commits, pauses, new RowSearch(loop, storage, files));
@@ -123,6 +127,10 @@ public final class Tables {
 
   public TableErasures erasures() {
     return erasures;
+  }
+
+  public LatestTables latest() {
+    return latest;
   }
 
   public CompactionPauses pauses() {

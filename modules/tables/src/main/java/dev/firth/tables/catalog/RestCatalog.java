@@ -11,6 +11,7 @@ import dev.firth.tables.commit.BoundsMender;
 import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.history.Thinner;
+import dev.firth.tables.latest.LatestTables;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -49,6 +50,7 @@ public final class RestCatalog implements ApiHandler {
       Commits commits,
       Thinner thinner,
       BoundsMender mender,
+      LatestTables latestTables,
       Map<String, String> readerConfig,
       long memoryBytes,
       long graceMs) {
@@ -60,10 +62,21 @@ public final class RestCatalog implements ApiHandler {
     Statements statements = new Statements(context, commits, graceMs);
     TableCalls tables =
         new TableCalls(context, commits, thinner, mender, stored, loads, statements);
-    calls.put(Endpoint.V1_LOAD_TABLE, r -> tables.load(table(r), r));
-    calls.put(Endpoint.V1_TABLE_EXISTS, r -> tables.exists(table(r), r));
+    LatestLoads latest = new LatestLoads(context, latestTables);
+    calls.put(Endpoint.V1_LOAD_TABLE, r -> latest.route(table(r), r, tables::load, latest::load));
+    calls.put(
+        Endpoint.V1_TABLE_EXISTS,
+        r ->
+            latest.route(
+                table(r),
+                r,
+                tables::exists,
+                source -> latest.load(source).thenApply(_ -> Bodies.NO_CONTENT)));
     calls.put(Endpoint.V1_UPDATE_TABLE, r -> tables.commit(table(r), r));
-    calls.put(Endpoint.V1_REPORT_METRICS, r -> statements.report(table(r), r));
+    calls.put(
+        Endpoint.V1_REPORT_METRICS,
+        r ->
+            latest.route(table(r), r, statements::report, _ -> completedFuture(Bodies.NO_CONTENT)));
     calls.put(Endpoint.V1_DELETE_TABLE, r -> tables.drop(table(r), r));
     calls.put(Endpoint.V1_LIST_TABLES, r -> tables.list(visibleNamespace(r), r));
     calls.put(Endpoint.V1_CREATE_TABLE, r -> tables.create(namespace(r), r));

@@ -111,6 +111,8 @@ final class Draft {
               find(doubled.table()).map(t -> finishDoubling(t, doubled.buckets())).orElse(false);
           case Change.Expire expire -> find(expire.table()).map(TableDraft::expire).orElse(false);
           case Change.Thin thin -> find(thin.table()).map(t -> t.thin(thin.splice())).orElse(false);
+          case Change.Latest latest ->
+              find(latest.table()).map(t -> t.setLatest(latest)).orElse(false);
           case Change.MarkErasure mark -> require(mark.table()).markErasure(mark);
           case Change.FenceErasures fence -> require(fence.table()).fenceErasures();
           case Change.SealErasure seal -> require(seal.table()).sealErasure(seal);

@@ -1,5 +1,6 @@
 package dev.firth.tables.commit;
 
+import dev.firth.tables.LatestRows;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -9,7 +10,12 @@ public final class Refusals {
   private Refusals() {}
 
   public static FirthException noSuchTable(TableName name) {
-    return new FirthException(ErrorCode.NOT_FOUND, "Table does not exist: " + name);
+    String hint =
+        name.name().endsWith(LatestRows.SUFFIX)
+            ? ". A table's latest rows need %s on it, and can only be loaded from the catalog, with the scope 'read' on it"
+                .formatted(LatestRows.PROPERTY)
+            : "";
+    return new FirthException(ErrorCode.NOT_FOUND, "Table does not exist: " + name + hint);
   }
 
   public static FirthException taken(TableName name, boolean reserved) {

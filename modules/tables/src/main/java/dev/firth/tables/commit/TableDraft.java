@@ -7,6 +7,7 @@ import dev.firth.tables.ErasureMark;
 import dev.firth.tables.Head;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.ImportTables.Imported;
+import dev.firth.tables.LatestRows;
 import dev.firth.tables.Peer;
 import dev.firth.tables.RewriteHold;
 import dev.firth.tables.TableFiles;
@@ -62,6 +63,7 @@ final class TableDraft {
   private Imported imported = Imported.NONE;
   private RewriteHold hold = RewriteHold.NONE;
   private final Map<String, ErasureMark> erasures = new TreeMap<>();
+  private @Nullable LatestRows latest;
 
   /** No snapshot can follow in the same batch, as the table must be mended first. */
   private boolean revivedOldEntries;
@@ -86,6 +88,7 @@ final class TableDraft {
     hold = table.hold();
     erasures.putAll(table.erasures());
     imported = table.imported();
+    latest = table.latest();
   }
 
   /** A new table. */
@@ -107,6 +110,7 @@ final class TableDraft {
     progress = Progress.start(StreamRules.buckets(definition.properties()), origin, nowMs);
     List<Snap> stamped = metadata.snapshots().stream().map(progress::stamp).toList();
     history = new HistoryDraft(uploads, nowMs, metadata.withSnapshots(stamped));
+    latest = LatestRows.under(definition, null, uploads.counter() - 1);
   }
 
   UUID uuid() {
@@ -312,6 +316,9 @@ final class TableDraft {
         || !(erase.force() || cut.losses().isEmpty())) {
       throw new FirthException(ErrorCode.CONFLICT, "The history changed during the erasure");
     }
+    if (latest != null && latest.sequence() < erase.sealed()) {
+      latest = LatestRows.awaited(latest.column(), uploads.counter() - 1);
+    }
     history.eraseMetadataLog();
     history.replace(before, after.get(), progress);
     for (Map<String, String> position :
@@ -479,6 +486,7 @@ final class TableDraft {
       throw new FirthException(
           ErrorCode.CONFLICT, "The last doubling of " + name + " has not ended. Try again shortly");
     }
+    latest = LatestRows.under(next, latest, uploads.counter() - 1);
     progress = doubles ? progress.beginDoubling() : progress;
     definition = next;
     definitionCounter = uploads.counter();
@@ -503,6 +511,13 @@ final class TableDraft {
         .forEach(one -> hold = hold.with(hold.applications().after(one, outside.load())));
     manifests = null;
     history.replace(before, after, progress);
+  }
+
+  /** Tells whether they were taken. */
+  boolean setLatest(Change.Latest change) {
+    boolean taken = change.rows().follows(latest) && uploads.counter() <= change.deadline();
+    latest = taken ? change.rows() : latest;
+    return taken;
   }
 
   private void countArrival() {
@@ -552,6 +567,7 @@ final class TableDraft {
         imported,
         hold,
         new TreeMap<>(erasures),
+        latest,
         committers.isEmpty() ? null : committers.getFirst(),
         committers.stream().skip(1).toList());
   }

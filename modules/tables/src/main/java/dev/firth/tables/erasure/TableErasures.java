@@ -132,8 +132,7 @@ public final class TableErasures {
   /** Reads the head, and answers with those of the URIs that no retained version reaches. */
   public CompletableFuture<List<String>> unreached(TableRef table, Set<String> uris) {
     return load(table)
-        .thenCompose(
-            found -> Reach.of(context, found.definition, found.table.history(), found.history))
+        .thenCompose(found -> Reach.of(context, found.definition, found.table, found.history))
         .thenCompose(reach -> reach.unreached(uris));
   }
 

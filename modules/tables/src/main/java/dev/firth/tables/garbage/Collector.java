@@ -174,7 +174,7 @@ public final class Collector {
   private CompletableFuture<Void> sweep(
       Definition definition, Head head, Head.Table table, Metadata metadata) {
     TableName name = definition.ref().name();
-    return Reach.of(context, definition, table.history(), metadata)
+    return Reach.of(context, definition, table, metadata)
         .thenCompose(
             reach ->
                 new Sweep(context, table, head.counter(), reach, graceMs)

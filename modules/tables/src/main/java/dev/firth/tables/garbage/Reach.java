@@ -4,6 +4,7 @@ import dev.firth.runtime.Batched;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.tables.Head;
+import dev.firth.tables.LatestRows;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.head.ManifestIndex;
 import dev.firth.tables.iceberg.Definition;
@@ -22,6 +23,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the URIs that one head's retained versions refer to. If any object cannot be read, the
@@ -38,15 +40,20 @@ public final class Reach {
   /** Enough manifests to hold every live file of every version, the newest first. */
   private final Map<String, Manifest> holders = new LinkedHashMap<>();
 
-  private Reach(Context context, Definition definition, Metadata table) {
+  private final @Nullable LatestRows latest;
+
+  private Reach(
+      Context context, Definition definition, Metadata table, @Nullable LatestRows latest) {
+    this.latest = latest;
     this.index = context.index(definition);
     this.context = context;
     this.unlisted = Set.copyOf(table.unlistedFiles());
   }
 
   public static CompletableFuture<Reach> of(
-      Context context, Definition definition, Head.History history, Metadata table) {
-    Reach reach = new Reach(context, definition, table);
+      Context context, Definition definition, Head.Table head, Metadata table) {
+    Head.History history = head.history();
+    Reach reach = new Reach(context, definition, table, head.latest());
     reach.metadata.add(context.storage().uri(history.checkpoint()));
     reach.metadata.add(context.storage().uri(history.metadata()));
     table.previous().forEach(previous -> reach.metadata.add(previous.uri()));
@@ -58,9 +65,9 @@ public final class Reach {
         .thenApply(_ -> reach);
   }
 
-  /** Whether a metadata file, a manifest list or a manifest is reached. */
+  /** Whether a metadata file, a manifest list, a manifest or a file of latest rows is reached. */
   boolean reaches(String uri) {
-    return metadata.contains(uri);
+    return metadata.contains(uri) || (latest != null && latest.reaches(uri));
   }
 
   /** The metadata files, manifest lists and manifests that are reached. */
@@ -75,7 +82,7 @@ public final class Reach {
   public CompletableFuture<List<String>> unreached(Collection<String> files) {
     NavigableSet<String> left = new TreeSet<>(files);
     unlisted.forEach(left::remove);
-    left.removeIf(metadata::contains);
+    left.removeIf(this::reaches);
     Gate reading = new Gate(Batched.FILES);
     return Futures.each(
             holders.values(), manifest -> reading.run(1, () -> strikeOff(manifest, left)))

@@ -1,0 +1,188 @@
+package dev.firth.erasure;
+
+import dev.firth.erasure.LatestWinners.Winner;
+import dev.firth.parquet.footer.FooterMetrics;
+import dev.firth.parquet.footer.Footers;
+import dev.firth.parquet.footer.Misfit;
+import dev.firth.parquet.pages.PageWalk.Position;
+import dev.firth.parquet.standard.ChunkWriter;
+import dev.firth.parquet.standard.FileLayout;
+import dev.firth.parquet.standard.StandardColumn;
+import dev.firth.runtime.Loop;
+import dev.firth.tables.iceberg.Definition;
+import dev.firth.tables.latest.LatestTables.Output;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.apache.iceberg.types.Types;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.io.api.Binary;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the latest rows out of their files, column by column. There is one new file for each
+ * schema that they were stored in, so readers match the columns just as they do in the source.
+ */
+final class LatestWriter {
+  private static final String CREATED_BY = "firth-latest version 1";
+
+  /** A last column for each row's origin. No table has its ID, so readers skip it. */
+  static final Types.NestedField ORIGIN =
+      Types.NestedField.required(2_000_000_000, "_firth_origin", Types.LongType.get());
+
+  private static final SchemaElement ORIGIN_ELEMENT =
+      new SchemaElement(ORIGIN.name())
+          .setField_id(ORIGIN.fieldId())
+          .setType(Type.INT64)
+          .setRepetition_type(FieldRepetitionType.REQUIRED);
+
+  private static final StandardColumn ORIGIN_COLUMN =
+      new StandardColumn(
+          ORIGIN.name(),
+          ORIGIN_ELEMENT,
+          ORIGIN.type(),
+          ORIGIN_ELEMENT,
+          new StandardColumn.Place(List.of(ORIGIN.name()), 0, 0));
+
+  /** What a column's writer takes before it has a value. */
+  private static final int WRITER_BYTES = 4 << 10;
+
+  private static final int CHARGED_AT_BYTES = 64 << 10;
+
+  /** A row group that is being written. */
+  private static final class Group {
+    final List<ChunkWriter> columns;
+    long rows;
+
+    Group(List<StandardColumn> schema) {
+      columns =
+          Stream.concat(schema.stream(), Stream.of(ORIGIN_COLUMN)).map(ChunkWriter::new).toList();
+    }
+  }
+
+  private final Loop loop;
+  private final Definition table;
+  private final LongConsumer charge;
+
+  /** For each lane, its row groups by their schemas. */
+  private final List<Map<List<SchemaElement>, Group>> lanes = new ArrayList<>();
+
+  /** Tells {@code charge} of the memory that it takes, as if it compressed nothing. */
+  LatestWriter(Loop loop, Definition table, int laneCount, LongConsumer charge) {
+    this.loop = loop;
+    this.table = table;
+    this.charge = charge;
+    while (lanes.size() < laneCount) {
+      lanes.add(new LinkedHashMap<>());
+    }
+  }
+
+  /** Those of a file's columns that the table has now. */
+  static FileFields.Selection select(Definition table, ParquetObject file, IntPredicate ids) {
+    return FileFields.select(
+        file.schema(), List.of(table.schema()), FileFields.mappingOf(table), ids);
+  }
+
+  /** A lane must copy from one file at a time. */
+  CompletableFuture<Void> copy(int lane, ParquetObject file, List<Winner> rows) {
+    return loop.background(() -> copiers(lane, file, rows)).thenCompose(file::visit);
+  }
+
+  List<Output> finish() throws IOException {
+    Map<List<SchemaElement>, FileLayout> files = new LinkedHashMap<>();
+    for (Map<List<SchemaElement>, Group> lane : lanes) {
+      lane.forEach(
+          (schema, group) ->
+              files
+                  .computeIfAbsent(schema, _ -> new FileLayout(withOrigin(schema), CREATED_BY))
+                  .addGroup(group.rows, group.columns.stream().map(ChunkWriter::finish).toList()));
+      lane.clear();
+    }
+    List<Output> outputs = new ArrayList<>();
+    for (FileLayout file : files.values()) {
+      outputs.add(
+          new Output(
+              ByteBufUtil.getBytes(Unpooled.wrappedBuffer(file.bytes().toArray(ByteBuffer[]::new))),
+              FooterMetrics.of(file.footer(), table.schema())));
+    }
+    return outputs;
+  }
+
+  private List<ChunkValues> copiers(int lane, ParquetObject file, List<Winner> rows) {
+    FileFields.Selection selection = select(table, file, _ -> true);
+    List<StandardColumn> columns = selection.schema().columns();
+    Group target =
+        lanes
+            .get(lane)
+            .computeIfAbsent(
+                selection.schema().elements(),
+                _ -> {
+                  charge.accept((long) WRITER_BYTES * columns.size());
+                  return new Group(columns);
+                });
+    BitSet positions = new BitSet();
+    rows.sort(Comparator.comparingInt(Winner::position));
+    for (Winner row : rows) {
+      positions.set(row.position());
+      target.columns.getLast().write(row.origin(), 0, 0);
+    }
+    target.rows += rows.size();
+    List<ChunkValues> copiers = new ArrayList<>();
+    long[] starts = new long[columns.size()];
+    for (ParquetObject.Group group : file.groups()) {
+      BitSet wanted = group.within(positions);
+      for (int column = 0; column < columns.size() && !wanted.isEmpty(); column++) {
+        ParquetObject.Chunk chunk = file.chunk(group, selection, column);
+        // Chunks are read in the order of their bytes, which must be that of their rows.
+        if (Footers.start(chunk.metadata()) < starts[column]) {
+          throw new Misfit("its row groups are out of order");
+        }
+        starts[column] = Footers.start(chunk.metadata());
+        copiers.add(copier(chunk, wanted, target.columns.get(column)));
+      }
+    }
+    return copiers;
+  }
+
+  private ChunkValues copier(ParquetObject.Chunk chunk, BitSet wanted, ChunkWriter writer) {
+    return new ChunkValues(chunk, wanted, Position.startOf(chunk.metadata())) {
+      private long bytes;
+
+      @Override
+      void take(int row, @Nullable Object value, int repetition, int definition) {
+        writer.write(value, repetition, definition);
+        bytes += value instanceof Binary text ? text.length() : value == null ? 1 : Long.BYTES;
+        if (bytes >= CHARGED_AT_BYTES) {
+          end();
+        }
+      }
+
+      @Override
+      public void end() {
+        charge.accept(bytes);
+        bytes = 0;
+      }
+    };
+  }
+
+  private static List<SchemaElement> withOrigin(List<SchemaElement> schema) {
+    List<SchemaElement> all = new ArrayList<>(schema);
+    all.set(
+        0, schema.getFirst().deepCopy().setNum_children(schema.getFirst().getNum_children() + 1));
+    all.add(ORIGIN_ELEMENT);
+    return all;
+  }
+}
