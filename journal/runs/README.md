@@ -29,6 +29,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [Cells, silent links and clients' connections, tried on real processes](cells-links-and-connections.md)
 - [Cells on 70 separate machines](cells-on-separate-machines.md)
 - [What the stand-in store costs on separate machines](stand-in-on-separate-machines.md)
+- [`fleet-night` on 70 machines, with a store that keeps its latency](a-steady-store-on-70-machines.md)
 - [A thousand real processes](a-thousand-processes.md)
 
 ## History, engines and the catalog
