@@ -2,6 +2,7 @@
 
 import io
 import json
+import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -14,11 +15,18 @@ from botocore.exceptions import ClientError
 from pyiceberg.table import Table
 
 from audit.upgrade import imports
-from audit.upgrade.cluster import BUCKET, PREFIX, Cluster, head_key, tries, wait_for
+from audit.upgrade.cluster import BUCKET, PREFIX, Cluster, tries, wait_for
 from audit.upgrade.ledger import Ledger, Row, Write
 from audit.upgrade.load import FILE_ROWS, catalog_path, property_change
 from audit.upgrade.releases import CURRENT
 from audit.upgrade.tables import CELLS, EVENTS, TABLES, TRIPS, Streaming, make_row, scan, values
+
+NO_DIGEST = "cannot be compared"
+
+
+def _has_digests(name: str) -> bool:
+    """Whether the release in a writer's or a table's name stored what a repeat is compared with."""
+    return re.search(r"0_[123]_0", name) is None
 
 
 class Checks:
@@ -37,7 +45,6 @@ class Checks:
             self.rows,
             self.tags,
             self.repeats,
-            self.slow_search,
             self.repeated_files,
             self.new_writes,
             self.open_imports,
@@ -73,7 +80,7 @@ class Checks:
             _require_same(f"{tag} of {table}", (row["uid"] for row in rows), uids)
 
     def repeats(self) -> None:
-        """A repeat adds just the rows that are missing, and other values are refused.
+        """A repeat adds a write that is missing, and nothing else. Other values are refused.
 
         It takes each writer's last three writes, and a few hundred of the others.
         """
@@ -89,20 +96,12 @@ class Checks:
             added = list(zip(chosen, pool.map(self._repeat, chosen), strict=True))
             list(pool.map(self._reuse_id, chosen[::7]))
         self._counts["added whole by a repeat"] = sum(n == len(w.rows) for w, n in added)
-        self._counts["completed by a repeat"] = sum(0 < n < len(w.rows) for w, n in added)
-
-    def slow_search(self) -> None:
-        """Rows under an ID of 0.1.0 are sought in the table, which must end however slow it is."""
-        write = next(w for w in self._ledger.writes if w.table == CELLS.name and len(w.rows) > 2)
-        slow = {"kind": "SLOW", "fraction": 1, "delay_ms": 900, "key_part": head_key(CELLS.name)}
-        self._cluster.store.set_faults([slow])
-        self._reuse_id(write, reading=-2)
-        self._cluster.store.set_faults([])
 
     def repeated_files(self) -> None:
         """Today's `firth write` adds nothing to what an earlier one wrote under the same name."""
         for table, file in self._ledger.written_files:
-            self._cluster.firth(CURRENT, "write", table, file, "--writer=night")
+            refusal = "" if _has_digests(table) else NO_DIGEST
+            self._cluster.firth(CURRENT, "write", table, file, "--writer=night", refusal=refusal)
             assert sum(self._offsets(table, "latest").values()) == FILE_ROWS, table
 
     def new_writes(self) -> None:
@@ -224,6 +223,12 @@ class Checks:
         return self._erased if table in (EVENTS.name, TRIPS.name) else set()
 
     def _repeat(self, write: Write) -> int:
+        if not _has_digests(write.writer) and any(r["uid"] in self._present for r in write.rows):
+            reply = self._cluster.answer(
+                "POST", f"/api/tables/{write.table}/writes", write.rows, write.id
+            )
+            assert NO_DIGEST in reply.json().get("error", {}).get("message", ""), reply
+            return 0
         parts = self._send(write)
         added: int = sum(part["rows"] for part in parts if not part["duplicate"])
         missing = sum(row["uid"] not in self._present for row in write.rows)

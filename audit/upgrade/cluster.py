@@ -103,12 +103,13 @@ class Cluster(ExitStack):
         url = f"http://127.0.0.1:{http}"
         return Node(self._launch(name, command, url + "/ready"), url, f"127.0.0.1:{kafka}")
 
-    def firth(self, release: Release, *arguments: str) -> None:
-        """Runs a release's own command."""
+    def firth(self, release: Release, *arguments: str, refusal: str = "") -> None:
+        """Runs a release's own command, which must succeed, or fail with the words of `refusal`."""
         settings = environment(self.settings() | {"FIRTH_URL": self.nodes[0].url})
         command = [release.command(), *arguments]
         done = subprocess.run(command, env=settings, capture_output=True, text=True, timeout=300)
-        assert done.returncode == 0, f"{command}: {done.stderr}"
+        assert bool(done.returncode) == bool(refusal), f"{command}: {done.stderr}"
+        assert refusal in done.stderr, f"{command}: {done.stderr}"
 
     def is_ready(self, process: Process) -> bool:
         assert process.running(), f"{process.name} has exited; see its log in {self._logs}"

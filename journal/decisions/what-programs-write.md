@@ -64,7 +64,7 @@ The rest were changes made on purpose, or values kept as they were typed, such a
 
 ## Where they meet other features
 
-- **Repeats.** Columns are added only for a write ID that is new. A retry is compared in its first try's schema, and as 0.5.0 read a bad byte. Kafka's retries are known by the bytes that were sent. A repeat of `firth write` is cut at the same rows after columns have been added.
+- **Repeats.** Columns are added only for a write ID that is new. A retry is compared in its first try's schema. Kafka's retries are known by the bytes that were sent. A repeat of `firth write` is cut at the same rows after columns have been added.
 - **Changes of schema.** An import starts over if another change comes between. A former name makes no new column. The units of a new column of durations are noted in its comment.
 - **Tokens.** An import adds columns by an ordinary commit, so it needs `admin`. Without that, it says so if it needs a column, and goes on if it would only have widened one. A pipe needs `evolve`, as over HTTP.
 - **Erasure** finds rescued rows by `_bad_row`, which has the bytes that were sent.

@@ -1,19 +1,13 @@
 package dev.firth.erasure;
 
 import static dev.firth.erasure.OneNode.SELF;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.compaction.Tiers;
-import dev.firth.rows.JsonRows;
-import dev.firth.rows.RowSchema;
-import dev.firth.rows.SoughtRows;
 import dev.firth.store.StoreException;
 import dev.firth.tables.Flush;
-import dev.firth.tables.StreamTable;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -94,8 +88,6 @@ class CompactionTest {
 
     assertThat(engine.files()).hasSizeLessThan(20);
     assertThat(node.count("compacted_bytes")).isBetween(Tiers.LARGE_BYTES * 99 / 100, 140_000_000L);
-    assertThat(tableHas(early)).isTrue();
-    assertThat(tableHas("{'robot': 18, 'n': 0}")).isFalse();
     assertThat(engine.numbers()).isEqualTo(upTo(written));
   }
 
@@ -264,16 +256,6 @@ class CompactionTest {
     flushes(100, 10);
 
     assertThat(node.liveFiles()).isEqualTo(100);
-  }
-
-  /** As a node looks for a repeat whose ID has no digest. */
-  private boolean tableHas(String row) {
-    StreamTable table = node.table();
-    RowSchema schema = RowSchema.of(table.layout(), table.layout().schemaId());
-    ByteBuffer bytes =
-        JsonRows.parse(schema, row.replace('\'', '"').getBytes(UTF_8), true).getFirst().bytes();
-    SoughtRows sought = SoughtRows.of(table.layout(), schema.schemaId(), 1, bytes);
-    return node.loop.await(node.tables.streams().finds(table, sought));
   }
 
   private void raceWith(Runnable delete) {

@@ -17,18 +17,18 @@ final class Batch {
   private static final int LOW = 1;
   private static final int NUMBER = 2;
   private static final int OFFSET = 3;
-  private static final int SCHEMA_AND_CRC = 4;
+  private static final int SCHEMA = 4;
   private static final int EPOCH_AND_STUB = 5;
   private static final int XXH64 = 6;
   private static final int STRIDE = 7;
 
-  /** Bits of a stored count, which say what fields the entries have beyond those of 0.2.0. */
+  /** Bits of a stored count, which say what fields the entries have beyond the first five. */
   private static final int WITH_EPOCH = 1 << 31;
 
   private static final int WITH_XXH64 = 1 << 30;
 
-  /** The bit of {@link #SCHEMA_AND_CRC} which says that the digest is in {@link #XXH64} instead. */
-  private static final long HAS_XXH64 = 1L << 63;
+  /** It is set in each {@link #SCHEMA} that is written, and is no part of the schema's ID. */
+  private static final long SCHEMA_MARK = 1L << 63;
 
   private long[] entries;
 
@@ -43,9 +43,6 @@ final class Batch {
 
   /** See {@link Digest#buckets}. */
   private int buckets;
-
-  /** See {@link Digest#strict}. */
-  private boolean strict = true;
 
   Batch(int expected) {
     entries = new long[(expected + expected / 8 + 1) * STRIDE];
@@ -71,7 +68,6 @@ final class Batch {
       int stored = EPOCH_AND_STUB + Integer.bitCount(marked - count);
       Batch batch = new Batch(count);
       batch.buckets = name.buckets();
-      batch.strict = name.strict();
       batch.endOffset = in.getLong();
       LongBuffer longs = in.asLongBuffer();
       in.position(in.position() + 8 * stored * count);
@@ -105,12 +101,8 @@ final class Batch {
     entries[at + LOW] = key.low();
     entries[at + NUMBER] = key.number();
     entries[at + OFFSET] = write.offset();
-    if (write.kind() == Digest.Kind.XXH64) {
-      entries[at + SCHEMA_AND_CRC] = HAS_XXH64 | pair(write.schemaId(), 0);
-      entries[at + XXH64] = write.digest();
-    } else {
-      entries[at + SCHEMA_AND_CRC] = pair(write.schemaId(), (int) write.digest());
-    }
+    entries[at + SCHEMA] = SCHEMA_MARK | pair(write.schemaId(), 0);
+    entries[at + XXH64] = write.digest();
     entries[at + EPOCH_AND_STUB] = pair(write.epoch(), write.stub());
     endOffset = write.offset() + write.rowCount();
     link(size++);
@@ -133,12 +125,10 @@ final class Batch {
             offset,
             (int) (end - offset),
             schemaId(at),
-            kind(at),
-            digest(at),
+            entries[at + XXH64],
             (int) (origin >> 32),
             (int) origin,
-            buckets,
-            strict);
+            buckets);
       }
     }
     return null;
@@ -166,16 +156,11 @@ final class Batch {
     int schemaId = schemaId((size - 1) * STRIDE);
     int[] starts =
         Arrays.stream(order())
-            .filter(at -> !IdKey.numbered(entries[at + HIGH]) && kind(at) == Digest.Kind.XXH64)
+            .filter(at -> !IdKey.numbered(entries[at + HIGH]) && entries[at + XXH64] != Digest.NONE)
             .filter(at -> schemaId(at) == schemaId)
             .toArray();
     return new DigestTable(
-        column(starts, HIGH),
-        column(starts, LOW),
-        column(starts, XXH64),
-        schemaId,
-        buckets,
-        strict);
+        column(starts, HIGH), column(starts, LOW), column(starts, XXH64), schemaId, buckets);
   }
 
   private long[] column(int[] starts, int field) {
@@ -183,15 +168,7 @@ final class Batch {
   }
 
   private int schemaId(int at) {
-    return (int) ((entries[at + SCHEMA_AND_CRC] & ~HAS_XXH64) >> 32);
-  }
-
-  private Digest.Kind kind(int at) {
-    return (entries[at + SCHEMA_AND_CRC] & HAS_XXH64) != 0 ? Digest.Kind.XXH64 : Digest.Kind.CRC32C;
-  }
-
-  private long digest(int at) {
-    return kind(at) == Digest.Kind.XXH64 ? entries[at + XXH64] : (int) entries[at + SCHEMA_AND_CRC];
+    return (int) ((entries[at + SCHEMA] & ~SCHEMA_MARK) >> 32);
   }
 
   void raise(Ceilings ceilings, long salt) {
@@ -222,8 +199,8 @@ final class Batch {
     };
   }
 
-  /** The keys of the digests of one kind, given the {@link #order}. */
-  Cursor digests(int[] order, Digest.Kind kind) {
+  /** The keys of the digests, given the {@link #order}. */
+  Cursor digests(int[] order) {
     return new Cursor() {
       private int passed;
       private int piece;
@@ -238,10 +215,10 @@ final class Batch {
         }
         int at = order[passed];
         high = DigestKeys.high(entries[at + HIGH]);
-        low = DigestKeys.low(kind, entries[at + NUMBER]);
-        first = DigestKeys.number(kind, entries[at + NUMBER], schemaId(at), digest(at), piece);
+        low = DigestKeys.low(entries[at + NUMBER]);
+        first = DigestKeys.number(entries[at + NUMBER], schemaId(at), entries[at + XXH64], piece);
         last = first;
-        if (++piece == DigestKeys.pieces(kind)) {
+        if (++piece == DigestKeys.PIECES) {
           piece = 0;
           passed++;
         }
@@ -251,7 +228,7 @@ final class Batch {
       /** An ID that was added twice gives its keys once, or they would be out of order. */
       private boolean wanted() {
         int at = order[passed];
-        return kind(at) == kind
+        return entries[at + XXH64] != Digest.NONE
             && DigestKeys.fits(schemaId(at))
             && (passed == 0 || Batch.this.before(order[passed - 1], at));
       }

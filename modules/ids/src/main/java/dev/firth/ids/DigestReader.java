@@ -39,21 +39,16 @@ final class DigestReader {
 
   CompletableFuture<List<Digest>> find(IdSnapshot.Run name, IdKey id) {
     return shared(directories, name, bytes -> SortedRun.parse(name, bytes), SortedRun::heapBytes)
-        .thenCompose(run -> Futures.map(List.of(Digest.Kind.values()), kind -> find(run, kind, id)))
-        .thenApply(DigestReader::concat);
+        .thenCompose(run -> find(run, id));
   }
 
-  private CompletableFuture<List<Digest>> find(SortedRun run, Digest.Kind kind, IdKey id) {
-    IdKey first = DigestKeys.first(kind, id);
-    IdKey last = DigestKeys.last(kind, id);
+  private CompletableFuture<List<Digest>> find(SortedRun run, IdKey id) {
+    IdKey first = DigestKeys.first(id);
+    IdKey last = DigestKeys.last(id);
     return Futures.map(
             run.blocks().subList(Math.max(0, run.floor(first)), run.floor(last) + 1),
             block -> block(run, block).thenApply(data -> search(data, first, last)))
-        .thenApply(numbers -> DigestKeys.decode(kind, concat(numbers)));
-  }
-
-  private static <T> List<T> concat(List<List<T>> lists) {
-    return lists.stream().flatMap(List::stream).toList();
+        .thenApply(numbers -> DigestKeys.decode(numbers.stream().flatMap(List::stream).toList()));
   }
 
   private CompletableFuture<byte[]> block(SortedRun run, Block block) {

@@ -9,36 +9,27 @@ import org.jspecify.annotations.Nullable;
  * cost a read of every run. A numbered writer's digests lie together there, and are left out.
  */
 final class DigestTable {
-  static final DigestTable EMPTY =
-      new DigestTable(new long[0], new long[0], new long[0], 0, 0, false);
+  static final DigestTable EMPTY = new DigestTable(new long[0], new long[0], new long[0], 0, 0);
 
   private final long[] highs;
   private final long[] lows;
   private final long[] digests;
   private final int schemaId;
   private final int buckets;
-  private final boolean strict;
 
-  /**
-   * The arrays are parallel, in order of {@code highs}. All digests are XXH64, of rows in one
-   * schema.
-   */
-  DigestTable(
-      long[] highs, long[] lows, long[] digests, int schemaId, int buckets, boolean strict) {
+  /** The arrays are parallel, in order of {@code highs}. All digests are of rows in one schema. */
+  DigestTable(long[] highs, long[] lows, long[] digests, int schemaId, int buckets) {
     this.highs = highs;
     this.lows = lows;
     this.digests = digests;
     this.schemaId = schemaId;
     this.buckets = buckets;
-    this.strict = strict;
   }
 
   /** The ID's digest. Null proves nothing, as the store may still have the ID. */
   @Nullable Digest find(IdKey key) {
     int at = Arrays.binarySearch(highs, key.high());
-    return at >= 0 && lows[at] == key.low()
-        ? new Digest(schemaId, Digest.Kind.XXH64, digests[at], buckets, strict)
-        : null;
+    return at >= 0 && lows[at] == key.low() ? new Digest(schemaId, digests[at], buckets) : null;
   }
 
   boolean isEmpty() {

@@ -44,11 +44,11 @@ final class HeldDigests implements Runs {
     closed = true;
   }
 
-  /** Runs from before a split or the upgrade are never merged, as only their names say so. */
+  /** Runs from before a split are never merged, as only their names say so. */
   @Override
   public List<SortedRun> runs() {
     return names.stream()
-        .filter(run -> run.buckets() == 0 && run.strict())
+        .filter(run -> run.buckets() == 0)
         .map(run -> SortedRun.unread(run.directory(), run.bytes()))
         .toList();
   }
@@ -67,6 +67,6 @@ final class HeldDigests implements Runs {
   public void merged(List<SortedRun> inputs, SortedRun output) {
     List<IdSnapshot.Run> gone = inputs.stream().map(SortedRun::name).toList();
     names = names.stream().filter(run -> !gone.contains(run.directory())).toList();
-    add(new IdSnapshot.Digests(output.name(), output.storedBytes(), 0, true));
+    add(new IdSnapshot.Digests(output.name(), output.storedBytes(), 0));
   }
 }

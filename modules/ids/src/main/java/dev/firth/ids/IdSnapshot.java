@@ -15,7 +15,6 @@ import java.util.stream.Stream;
  * @param digests those of all writes, except the ones that were stored before digests were
  * @param sha256Only false if an earlier release may have stored some of the IDs, by its own hash
  * @param homed false if a release up to 0.3.0 has stored some of the IDs, and so not in their homes
- * @param strict false if a release up to 0.4.0 may have logged the writes that follow it
  */
 public record IdSnapshot(
     long through,
@@ -23,8 +22,7 @@ public record IdSnapshot(
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Details> recent,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Digests> digests,
     boolean sha256Only,
-    boolean homed,
-    boolean strict) {
+    boolean homed) {
   public static final IdSnapshot EMPTY = emptyAt(0);
 
   public IdSnapshot {
@@ -34,7 +32,7 @@ public record IdSnapshot(
 
   /** That of a bucket which begins at this offset. */
   public static IdSnapshot emptyAt(long offset) {
-    return new IdSnapshot(offset, List.of(), List.of(), List.of(), true, true, true);
+    return new IdSnapshot(offset, List.of(), List.of(), List.of(), true, true);
   }
 
   /** The range of an object that holds the directory of one immutable set of IDs. */
@@ -44,34 +42,20 @@ public record IdSnapshot(
   /**
    * The range of an object that holds the writes of one checkpoint, made at that time, and the
    * {@link Digest#buckets} of them all.
-   *
-   * @param strict whether they are {@link Digest#strict}
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record Details(
-      String key,
-      int position,
-      int length,
-      int checksum,
-      long wallMs,
-      int buckets,
-      boolean strict) {
+      String key, int position, int length, int checksum, long wallMs, int buckets) {
     Details closedUnder(int count) {
-      return buckets == 0
-          ? new Details(key, position, length, checksum, wallMs, count, strict)
-          : this;
+      return buckets == 0 ? new Details(key, position, length, checksum, wallMs, count) : this;
     }
   }
 
-  /**
-   * A run of digests, the size of its blocks, and the {@link Digest#buckets} of them all.
-   *
-   * @param strict whether they are {@link Digest#strict}
-   */
+  /** A run of digests, the size of its blocks, and the {@link Digest#buckets} of them all. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  public record Digests(Run directory, long bytes, int buckets, boolean strict) {
+  public record Digests(Run directory, long bytes, int buckets) {
     Digests closedUnder(int count) {
-      return buckets == 0 ? new Digests(directory, bytes, count, strict) : this;
+      return buckets == 0 ? new Digests(directory, bytes, count) : this;
     }
   }
 
@@ -82,12 +66,7 @@ public record IdSnapshot(
   public IdSnapshot forHalves(int buckets) {
     List<Digests> inherited = digests.stream().map(run -> run.closedUnder(buckets)).toList();
     List<Details> details = recent.stream().map(some -> some.closedUnder(buckets)).toList();
-    return new IdSnapshot(through, runs, details, inherited, sha256Only, homed, strict);
-  }
-
-  /** What an owner of this release starts from. */
-  public IdSnapshot asStrict() {
-    return new IdSnapshot(through, runs, recent, digests, sha256Only, homed, true);
+    return new IdSnapshot(through, runs, details, inherited, sha256Only, homed);
   }
 
   /** Every object that the snapshot names. */

@@ -22,25 +22,16 @@ public sealed interface Sighting {
    * The bucket accepted it lately.
    *
    * @param rowCount 0 for a claim, which stores the ID in a bucket that has none of the rows
-   * @param digest the hash of its rows in that schema
+   * @param digest the hash of its rows in that schema, or {@link Digest#NONE}
    * @param epoch the one in which it was logged
    * @param stub tells which sending of the write was logged, or is 0
    * @param buckets see {@link Digest#buckets}. Unless it is 0, the rest is of the wider bucket.
-   * @param strict see {@link Digest#strict}
    */
   record Recent(
-      long offset,
-      int rowCount,
-      int schemaId,
-      Digest.Kind kind,
-      long digest,
-      int epoch,
-      int stub,
-      int buckets,
-      boolean strict)
+      long offset, int rowCount, int schemaId, long digest, int epoch, int stub, int buckets)
       implements Sighting {
     public Recent(long offset, int rowCount, int schemaId, long xxh64, int epoch, int stub) {
-      this(offset, rowCount, schemaId, Digest.Kind.XXH64, xxh64, epoch, stub, 0, true);
+      this(offset, rowCount, schemaId, xxh64, epoch, stub, 0);
     }
 
     public Recent(long offset, int rowCount, int schemaId, long xxh64) {
@@ -50,13 +41,12 @@ public sealed interface Sighting {
     /** What is kept of a logged write with this ID. See {@link Digest#offsetOfBatch}. */
     Recent keptUnder(String id) {
       return ProducerIds.isSequenced(id)
-          ? new Recent(
-              offset, rowCount, schemaId, kind, digest + offset, epoch, stub, buckets, strict)
+          ? new Recent(offset, rowCount, schemaId, digest + offset, epoch, stub, buckets)
           : this;
     }
 
-    public Digest toDigest() {
-      return new Digest(schemaId, kind, digest, buckets, strict);
+    public List<Digest> digests() {
+      return digest == Digest.NONE ? List.of() : List.of(new Digest(schemaId, digest, buckets));
     }
   }
 

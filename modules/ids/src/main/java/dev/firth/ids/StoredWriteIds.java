@@ -227,9 +227,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
       for (Batch batch : cut.batches()) {
         int[] order = batch.order();
         ids.add(batch.ids(order));
-        for (Digest.Kind kind : Digest.Kind.values()) {
-          digests.add(batch.digests(order, kind));
-        }
+        digests.add(batch.digests(order));
       }
       encoded.add(BlockEncoder.unite(ids, IdKey.FIRST, null, blockBytes));
       encodedDigests.add(BlockEncoder.unite(digests, IdKey.FIRST, null, blockBytes));
@@ -237,7 +235,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
     PackPart part = new PackPart(pack, 0, encoded);
     List<List<IdSnapshot.Digests>> digestRuns =
         IntStream.range(0, cuts.size())
-            .mapToObj(i -> addDigests(part, encodedDigests.get(i), cuts.get(i).strict()))
+            .mapToObj(i -> addDigests(part, encodedDigests.get(i)))
             .toList();
     List<SortedRun> runs = part.blocks().stream().map(part::addDirectory).toList();
     ByteArrayOutputStream out = new ByteArrayOutputStream();
@@ -249,21 +247,19 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
       added.add(
           new Added(
               runs.get(i),
-              new IdSnapshot.Details(
-                  part.key(), out.size(), bytes.length, checksum, wallMs, 0, cuts.get(i).strict()),
+              new IdSnapshot.Details(part.key(), out.size(), bytes.length, checksum, wallMs, 0),
               digestRuns.get(i)));
       out.writeBytes(bytes);
     }
     return new Built(part.key(), out.toByteArray(), added);
   }
 
-  private static List<IdSnapshot.Digests> addDigests(
-      PackPart part, List<byte[]> blocks, boolean strict) {
+  private static List<IdSnapshot.Digests> addDigests(PackPart part, List<byte[]> blocks) {
     if (blocks.isEmpty()) {
       return List.of();
     }
     SortedRun run = part.addDirectory(part.addDigests(blocks));
-    return List.of(new IdSnapshot.Digests(run.name(), run.storedBytes(), 0, strict));
+    return List.of(new IdSnapshot.Digests(run.name(), run.storedBytes(), 0));
   }
 
   private static List<IdSnapshot> snapshots(List<HeldIds.Cut> cuts, List<Added> added) {
@@ -280,8 +276,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
         digests.addAll(latest.digests());
       }
       snapshots.add(
-          new IdSnapshot(
-              cut.through(), runs, recent, digests, cut.sha256Only(), cut.homed(), true));
+          new IdSnapshot(cut.through(), runs, recent, digests, cut.sha256Only(), cut.homed()));
     }
     return snapshots;
   }
@@ -305,9 +300,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
         tail.snapshot().digests(),
         tail.snapshot().sha256Only(),
         tail.snapshot().homed()
-            && tail.writes().stream()
-                .noneMatch(logged -> logged.write().kind() == Digest.Kind.CRC32C),
-        tail.snapshot().strict(),
+            && tail.writes().stream().noneMatch(logged -> logged.write().digest() == Digest.NONE),
         batch.size() == 0 ? List.of() : List.of(batch));
   }
 

@@ -83,14 +83,14 @@ class DigestsTest {
     rig.takeOver(List.of(parent, parent));
     for (int n = 1; n < 30; n++) {
       for (int half = 0; half < 2; half++) {
-        rig.buckets.get(half).add("both:" + n, new Sighting.Recent(n, 1, 0, half));
+        rig.buckets.get(half).add("both:" + n, new Sighting.Recent(n, 1, 0, 1 + half));
       }
       rig.checkpoint();
     }
 
     for (int half = 0; half < 2; half++) {
       assertThat(rig.recall(half, "parent:1")).isEqualTo(old(5));
-      assertThat(rig.recall(half, "both:1")).isEqualTo(old(half));
+      assertThat(rig.recall(half, "both:1")).isEqualTo(old(1 + half));
     }
   }
 
@@ -113,20 +113,11 @@ class DigestsTest {
   }
 
   @Test
-  void digestsOfBothKindsSurviveJson() {
-    for (Digest.Kind kind : Digest.Kind.values()) {
-      var recent = new Sighting.Recent(1, 0, 2, kind, kind.of(frame("rows")), 3, -4, 8, true);
-      assertThat(Json.read(Json.write(recent), Sighting.Recent.class)).isEqualTo(recent);
-      assertThat(Json.read(Json.write(recent.toDigest()), Digest.class))
-          .isEqualTo(recent.toDigest());
-    }
-  }
-
-  @Test
-  void aCrcHasTheKeyThatEarlierReleasesGaveIt() {
-    assertThat(DigestKeys.low(Digest.Kind.CRC32C, 0x70009)).isEqualTo(7);
-    assertThat(DigestKeys.number(Digest.Kind.CRC32C, 0x70009, 3, -2, 0))
-        .isEqualTo(9L << 47 | 3L << 32 | 0xFFFFFFFEL);
+  void digestsSurviveJson() {
+    var recent = new Sighting.Recent(1, 0, 2, Digest.of(frame("rows")), 3, -4, 8);
+    assertThat(Json.read(Json.write(recent), Sighting.Recent.class)).isEqualTo(recent);
+    assertThat(Json.read(Json.write(recent.digests()), Digest[].class))
+        .containsExactlyElementsOf(recent.digests());
   }
 
   @Test
@@ -153,7 +144,7 @@ class DigestsTest {
   }
 
   private static long hash(int robot, int n) {
-    return (robot * 2_000L + n) * 0x9E3779B97F4A7C15L;
+    return (robot * 2_000L + n + 1) * 0x9E3779B97F4A7C15L;
   }
 
   private static Sighting old(long hash) {

@@ -98,15 +98,12 @@ class ModelTest {
     }
     Sighting.Recent known = model.accepted.get(id);
     if (known != null) {
-      assertThat(sighting).as(id).isIn(known, new Sighting.Old(List.of(known.toDigest())));
+      assertThat(sighting).as(id).isIn(known, new Sighting.Old(known.digests()));
       return;
     }
     assertThat(sighting).as(id).isEqualTo(Sighting.NEVER);
-    Digest.Kind kind = pick(List.of(Digest.Kind.values()));
-    long digest = kind == Digest.Kind.CRC32C ? random.nextInt() : random.nextLong();
-    var write =
-        new Sighting.Recent(
-            model.offset, random.nextInt(4), random.nextInt(3), kind, digest, 0, 0, 0, true);
+    long digest = random.nextBoolean() ? Digest.NONE : random.nextLong();
+    var write = new Sighting.Recent(model.offset, random.nextInt(4), random.nextInt(3), digest);
     model.ids.add(id, write);
     model.accepted.put(id, write);
     model.log.add(new WriteIds.Logged(id, write));

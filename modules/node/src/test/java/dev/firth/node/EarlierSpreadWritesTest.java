@@ -99,41 +99,13 @@ final class EarlierSpreadWritesTest {
 
   @ParameterizedTest(name = "doubled: {0}")
   @ValueSource(booleans = {false, true})
-  void aTrueRepeatIsADuplicate(boolean doubled) {
-    doubleIf(doubled);
-    checkTrueRepeats();
-    checkTable();
-  }
-
-  @ParameterizedTest(name = "doubled: {0}")
-  @ValueSource(booleans = {false, true})
-  void otherRowsInABucketOfTheFirstAreRefused(boolean doubled) {
+  void noRowsAreTakenUnderAnOldIdInABucketOfItsFirstRows(boolean doubled) {
     doubleIf(doubled);
     for (String id : ACKNOWLEDGED) {
-      for (String other :
-          List.of(
-              rows(KEYS, "other"),
-              rows(KEYS, id).replaceFirst("'note': '", "'note': 'only this differs "),
-              rows(List.of(1), "other"),
-              rows(List.of(1, 9), "other"))) {
-        assertThat(refusal(id, other, Claim.NEW)).as(id + other).isEqualTo(ErrorCode.ID_REUSED);
+      for (List<Integer> keys : List.of(KEYS, SUPERSET, List.of(1), List.of(1, 9))) {
+        assertThat(refusal(id, rows(keys, id), Claim.NEW)).as(id).isEqualTo(ErrorCode.CONFLICT);
       }
     }
-    checkTrueRepeats();
-    checkTable();
-  }
-
-  /** The HTTP server answers {@code not_found} for a comparison that is turned back as stale. */
-  @ParameterizedTest(name = "doubled: {0}")
-  @ValueSource(booleans = {false, true})
-  void comparingASupersetAddsNothing(boolean doubled) {
-    doubleIf(doubled);
-    for (String id : ACKNOWLEDGED) {
-      assertThat(refusal(id, rows(SUPERSET, id), Claim.REPEAT))
-          .as(id)
-          .isIn(ErrorCode.ID_REUSED, ErrorCode.STALE_REVISION);
-    }
-    checkTrueRepeats();
     checkTable();
   }
 
@@ -142,18 +114,18 @@ final class EarlierSpreadWritesTest {
       value = "Only the buckets of its first rows know the ID, and they are not asked",
       withExceptions = AssertionError.class)
   void otherKeysCannotUseAnOldId() {
-    assertThat(refusal("w@7:1", rows(NEW_KEYS, "other"), Claim.NEW)).isEqualTo(ErrorCode.ID_REUSED);
+    assertThat(refusal("w@7:1", rows(NEW_KEYS, "other"), Claim.NEW)).isEqualTo(ErrorCode.CONFLICT);
   }
 
   /** Other keys are taken unless the ID's home knows it: no other bucket of the first is asked. */
   @ParameterizedTest(name = "doubled: {0}")
   @ValueSource(booleans = {false, true})
-  void aTrueRepeatIsStillADuplicateAfterOtherKeysHaveUsedItsId(boolean doubled) {
+  void aTrueRepeatStillAddsNothingAfterOtherKeysHaveUsedItsId(boolean doubled) {
     List<String> taken = new ArrayList<>();
     for (String id : ACKNOWLEDGED) {
       Answer answer = post(id, rows(NEW_KEYS, id), Claim.NEW);
       if (answer instanceof Answer.Refusal refusal) {
-        assertThat(refusal.code()).as(id).isEqualTo(ErrorCode.ID_REUSED);
+        assertThat(refusal.code()).as(id).isEqualTo(ErrorCode.CONFLICT);
       } else {
         taken.add(id);
         expect(NEW_KEYS, id);
@@ -162,24 +134,8 @@ final class EarlierSpreadWritesTest {
     assertThat(taken).contains("w@7:1", "w@7:2", "w@7:3").doesNotContain("w@0:1", "w@0:3");
     doubleIf(doubled);
 
-    checkTrueRepeats();
+    ACKNOWLEDGED.forEach(id -> refusal(id, rows(KEYS, id), Claim.NEW));
     taken.forEach(id -> checkDuplicate(id, NEW_KEYS, Claim.NEW));
-    checkTable();
-  }
-
-  /** A superset looks like the repeat of a write that release 0.2.0 left in part. */
-  @ParameterizedTest(name = "doubled: {0}")
-  @ValueSource(booleans = {false, true})
-  void aTrueRepeatIsStillADuplicateAfterASupersetHasUsedItsId(boolean doubled) {
-    List<String> ids = Stream.concat(FLUSHED.stream(), LOGGED.stream()).toList();
-    for (String id : ids) {
-      assertThat(post(id, rows(SUPERSET, id), Claim.NEW)).as(id).isInstanceOf(Answer.Ack.class);
-      expect(NEW_KEYS, id);
-    }
-    doubleIf(doubled);
-
-    checkTrueRepeats();
-    ids.forEach(id -> checkDuplicate(id, SUPERSET, Claim.NEW));
     checkTable();
   }
 
@@ -200,13 +156,6 @@ final class EarlierSpreadWritesTest {
     assertThat(acks).as(id).noneMatch(Answer.Ack::duplicate);
     expect(keys, id);
     return acks;
-  }
-
-  private void checkTrueRepeats() {
-    for (Claim claim : List.of(Claim.NEW, Claim.REPEAT)) {
-      ACKNOWLEDGED.forEach(id -> checkDuplicate(id, KEYS, claim));
-      USED_TWICE.forEach(id -> checkDuplicate(id, OTHER_KEYS, claim));
-    }
   }
 
   private void checkDuplicate(String id, List<Integer> keys, Claim claim) {

@@ -14,13 +14,11 @@ import dev.firth.store.Storage;
 import dev.firth.tables.Head;
 import dev.firth.tables.iceberg.Keys;
 import dev.firth.wire.Answer;
-import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
-import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +42,9 @@ final class EarlierStoresTest {
   @ParameterizedTest
   @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
   void aNodeFindsEverythingThatAReleaseStored(String release) throws IOException {
-    findEverything(StoreDump.read(Path.of("src/test/resources/stores", release + ".jsonl")));
+    findEverything(
+        StoreDump.read(Path.of("src/test/resources/stores", release + ".jsonl")),
+        release.compareTo("0.4.0") >= 0);
   }
 
   @ParameterizedTest
@@ -92,55 +92,11 @@ final class EarlierStoresTest {
   void aNodeFindsEverythingThatThisCodeStores() throws IOException {
     StoreDump dump = SampleStore.write();
     dump.write(Path.of("target/sample-store.jsonl"));
-    findEverything(dump);
+    findEverything(dump, true);
   }
 
-  @Test
-  void otherRowsUnderAnIdOfTheFirstReleaseAreNoDuplicate() throws IOException {
-    StoreDump dump = StoreDump.read(Path.of("src/test/resources/stores/0.1.0.jsonl"));
-    ManualLoop loop = new ManualLoop(2, dump.lastModifiedMs() + 3_600_000);
-    LoneNode node = new LoneNode("upgraded", loop, dump.restore(loop::wallMs));
-    loop.advance(15_000);
-    // Rows 0 and 100 have the same key, and so the same bucket.
-    String first = SampleStore.row(0);
-    for (String row :
-        List.of(
-            SampleStore.row(100),
-            first.replace("0.25", "0.26"),
-            first.replace("[0.5, null]", "[null, 0.5]"),
-            first.replace("[0.5, null]", "[0.5]"),
-            first.replace("}", ", 'added': ''}"))) {
-      Share other = node.share("events", SampleStore.id(0), Place.ALONE, row);
-
-      assertThat(loop.await(node.submit(other)))
-          .as(row)
-          .isInstanceOfSatisfying(
-              Answer.Refusal.class,
-              refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT));
-    }
-    assertThat(node.write("events", SampleStore.id(0), first).duplicate()).isTrue();
-  }
-
-  /** No kept store has so wide a write, so one that is made now stands in for the first try. */
-  @Test
-  void aRepeatUnderAnIdOfTheFirstReleaseIsFoundInHundredsOfFiles() throws IOException {
-    StoreDump dump = StoreDump.read(Path.of("src/test/resources/stores/0.1.0.jsonl"));
-    ManualLoop loop = new ManualLoop(2, dump.lastModifiedMs() + 3_600_000);
-    LoneNode node = new LoneNode("upgraded", loop, dump.restore(loop::wallMs));
-    loop.advance(15_000);
-    String rows =
-        LongStream.range(0, 600)
-            .mapToObj(
-                day ->
-                    SampleStore.row(0).replace("2023-11-10", LocalDate.ofEpochDay(day).toString()))
-            .collect(Collectors.joining(",", "[", "]"));
-    node.write("events", "wide", rows);
-    loop.advance(15_000);
-
-    assertThat(node.write("events", SampleStore.id(0), rows).duplicate()).isTrue();
-  }
-
-  private static void findEverything(StoreDump dump) {
+  /** Writes that have no digests cannot be compared, so their repeats are refused. */
+  private static void findEverything(StoreDump dump, boolean hasDigests) {
     ManualLoop loop = new ManualLoop(2, dump.lastModifiedMs() + 3_600_000);
     LoneNode node = new LoneNode("upgraded", loop, dump.restore(loop::wallMs));
     assertThat(node.catalog("GET namespaces/fleet", "").at("/properties/owner").asText())
@@ -151,13 +107,13 @@ final class EarlierStoresTest {
 
     loop.advance(15_000);
     expectEvents(node, WRITES);
-    expectDuplicates(node, WRITES);
+    expectRepeats(node, hasDigests ? 0 : WRITES, WRITES);
     assertThat(node.write("events", SampleStore.id(WRITES), SampleStore.row(WRITES)).duplicate())
         .isFalse();
 
     // Every collector gets its turns at the store, and must leave all that matters.
     loop.advance(30 * LoneNode.GRACE_MS);
-    expectDuplicates(node, WRITES + 1);
+    expectRepeats(node, hasDigests ? 0 : WRITES, WRITES + 1);
     finishImport(node);
     loop.advance(10 * LoneNode.GRACE_MS);
     expectEvents(node, WRITES + 1);
@@ -192,8 +148,16 @@ final class EarlierStoresTest {
     assertThat(row.getField("added")).isEqualTo(n < WIDENED ? null : "é" + n);
   }
 
-  private static void expectDuplicates(LoneNode node, int writes) {
-    for (int n = 0; n < writes; n++) {
+  private static void expectRepeats(LoneNode node, int refused, int writes) {
+    for (int n = 0; n < refused; n++) {
+      Share repeat = node.share("events", SampleStore.id(n), Place.ALONE, SampleStore.row(n));
+      assertThat(node.loop.await(node.submit(repeat)))
+          .as(SampleStore.id(n))
+          .isInstanceOfSatisfying(
+              Answer.Refusal.class,
+              refusal -> assertThat(refusal.message()).contains("cannot be compared"));
+    }
+    for (int n = refused; n < writes; n++) {
       assertThat(node.write("events", SampleStore.id(n), SampleStore.row(n)).duplicate())
           .as(SampleStore.id(n))
           .isTrue();

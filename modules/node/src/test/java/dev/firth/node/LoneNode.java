@@ -56,7 +56,7 @@ import org.apache.iceberg.io.InputFile;
 final class LoneNode {
   static final long GRACE_MS = 60_000;
 
-  private final ManualLoop loop;
+  final ManualLoop loop;
   private final Store store;
   private final ByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
   private final Node node;

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.firth.rowformat.BadValue;
 import dev.firth.rowformat.Bytes;
-import dev.firth.rowformat.LegacyReading;
 import dev.firth.rowformat.RowBytes;
 import dev.firth.rowformat.RowChecker;
 import dev.firth.rowformat.Utf8;
@@ -105,11 +104,11 @@ public final class JsonRows {
           ErrorCode.INVALID,
           "The body is %1$s data, not JSON. Compress it once, and send Content-Encoding: %1$s"
               .formatted(compression.text()));
-    } else if (rescues && !LegacyReading.isUpToRelease05()) {
+    } else if (rescues) {
       body = row.mend(body);
       view = RowBytes.littleEndian(ByteBuffer.wrap(body));
       at = readWellFormed(at);
-    } else if (!lines || !rescues) {
+    } else {
       throw new FirthException(
           ErrorCode.INVALID, "The body is not valid UTF-8 at byte " + (malformedAt + 1));
     }
@@ -132,7 +131,7 @@ public final class JsonRows {
           && (lines || array || conversion.rowCount() == 0)) {
         int rowFrom = row.end();
         conversion.add(row);
-        if (lines && rescues && !LegacyReading.isActive() && isFollowedByScraps(row.end())) {
+        if (lines && rescues && isFollowedByScraps(row.end())) {
           conversion.removeLast();
           return rowFrom;
         }

@@ -7,7 +7,6 @@ import dev.firth.rowformat.BadValue;
 import dev.firth.rowformat.Bytes;
 import dev.firth.rowformat.Field;
 import dev.firth.rowformat.Kind;
-import dev.firth.rowformat.LegacyReading;
 import dev.firth.rowformat.SentRow;
 import dev.firth.rowformat.UnknownFields;
 import dev.firth.rowformat.Values;
@@ -38,7 +37,6 @@ final class ProtobufEncoder {
   private final @Nullable UnknownFields unknown;
   private final ProtobufWalk walk = new ProtobufWalk();
   private final Map<FieldDescriptor, Type> newTypes = new HashMap<>();
-  private final boolean legacy = LegacyReading.isActive();
 
   ProtobufEncoder(RowSchema schema, Bytes out, @Nullable UnknownFields unknown) {
     this.row = schema.row();
@@ -87,7 +85,7 @@ final class ProtobufEncoder {
       builder.filled();
     } else if (unknown != null) {
       unknown.found(struct, name, new Unknown(struct.pathOf(name), type, name, value));
-    } else if (type != null && type.findFieldByName(name) == null && !legacy) {
+    } else if (type != null && type.findFieldByName(name) == null) {
       throw undescribed(struct.pathOf(name));
     } else {
       throw BadValue.unknownColumn(struct, name);
@@ -102,7 +100,7 @@ final class ProtobufEncoder {
         walk.forEachField(
             message,
             (name, item) -> {
-              if (message.type.findFieldByName(name) == null && !legacy) {
+              if (message.type.findFieldByName(name) == null) {
                 throw undescribed(column.pathOf(name));
               }
               fields.put(name, new Entry(new Text(ByteString.copyFromUtf8(name)), item));
@@ -123,10 +121,10 @@ final class ProtobufEncoder {
       case Boolean truth when column.kind == Kind.BOOLEAN -> out.putByte(truth ? 1 : 0);
       case Boolean truth -> throw RowParser.wrongType(column, truth.toString());
       case Number number -> number(column, number);
-      case Text text when takesBytes(column) && column.typeId != TypeID.UUID ->
+      case Text text when Values.holdsBytes(column) && column.typeId != TypeID.UUID ->
           bytes(column, text.bytes());
-      case ByteString bytes when takesBytes(column) -> bytes(column, bytes);
-      case ByteString _ when !legacy -> throw RowParser.wrongType(column, "bytes");
+      case ByteString bytes when Values.holdsBytes(column) -> bytes(column, bytes);
+      case ByteString _ -> throw RowParser.wrongType(column, "bytes");
       default -> parser.string(column, ProtobufWalk.spell(column.path, value));
     }
   }
@@ -134,7 +132,7 @@ final class ProtobufEncoder {
   private void number(Field column, Number number) {
     if (number instanceof Long count && column.typeId == TypeID.TIMESTAMP) {
       parser.epochTime(column, count);
-    } else if (legacy || !Values.isNumeric(column)) {
+    } else if (!Values.isNumeric(column)) {
       parser.json(column, number.toString());
     } else if (number instanceof Long whole) {
       Values.putNumber(column, whole, out);
@@ -147,10 +145,6 @@ final class ProtobufEncoder {
     } else {
       Values.putFloating(column, number.doubleValue(), out);
     }
-  }
-
-  private boolean takesBytes(Field column) {
-    return !legacy && Values.holdsBytes(column);
   }
 
   private void bytes(Field column, ByteString bytes) {
@@ -180,7 +174,7 @@ final class ProtobufEncoder {
         (text, entry) -> {
           int keyAt = out.size();
           // As text, a key would be decoded from base64 for bytes, and rounded for a float.
-          if ((takesBytes(key) && key.kind != Kind.STRING)
+          if ((Values.holdsBytes(key) && key.kind != Kind.STRING)
               || (entry.key() instanceof Number && Values.isFloating(key))) {
             value(key, entry.key());
           } else {
@@ -202,9 +196,8 @@ final class ProtobufEncoder {
   }
 
   private BadValue undescribed(String path) {
-    String problem = "the table's descriptor has no such field";
     return new BadValue(
-            path, legacy ? problem : problem + ", or gives it a type without this value")
+            path, "the table's descriptor has no such field, or gives it a type without this value")
         .advising("Set " + WriteRules.PROTOBUF_DESCRIPTOR + " to the sender's");
   }
 

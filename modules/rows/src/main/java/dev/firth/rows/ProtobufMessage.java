@@ -12,7 +12,6 @@ import com.google.protobuf.Descriptors.OneofDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.WireFormat;
-import dev.firth.rowformat.LegacyReading;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -116,9 +115,7 @@ final class ProtobufMessage {
 
   @SuppressWarnings("unchecked") // A repeated field holds only the list that is made here.
   private void add(FieldDescriptor field, @Nullable Object value) {
-    if (value == null && LegacyReading.isActive()) {
-      return;
-    } else if (field.isRepeated()) {
+    if (field.isRepeated()) {
       ((List<@Nullable Object>) values.computeIfAbsent(field, _ -> new ArrayList<>(1))).add(value);
       return;
     }
@@ -144,7 +141,6 @@ final class ProtobufMessage {
   }
 
   private static final class Parser {
-    private final boolean legacy = LegacyReading.isActive();
     private final byte[] bytes;
     private final CodedInputStream in;
     private int depth;
@@ -208,7 +204,6 @@ final class ProtobufMessage {
       }
       // A map's entry and a wrapper become no struct, so they have no place for unknown fields.
       if (message.unknown != null
-          && !legacy
           && (ProtobufTypes.isMap(field) || ProtobufTypes.isWrapper(message.type))) {
         parent.unknown().mergeFrom(bytes, tagAt, in.getTotalBytesRead() - tagAt);
         return null;
@@ -219,7 +214,7 @@ final class ProtobufMessage {
     private @Nullable Object scalar(ProtobufMessage message, FieldDescriptor field)
         throws IOException {
       if (field.getLiteType().getWireType() == WIRETYPE_VARINT) {
-        long bits = legacy ? cut(field, legacyVarint(field)) : wholeVarint();
+        long bits = wholeVarint();
         Object value = varint(field, bits);
         if (value == null) {
           message
@@ -251,18 +246,11 @@ final class ProtobufMessage {
       return bits;
     }
 
-    private long legacyVarint(FieldDescriptor field) throws IOException {
-      return switch (field.getJavaType()) {
-        case INT, ENUM -> in.readRawVarint32();
-        default -> in.readRawVarint64();
-      };
-    }
-
     private Text string(FieldDescriptor field, ByteString text) throws IOException {
       if (field.needsUtf8Check() && !text.isValidUtf8()) {
         throw new InvalidProtocolBufferException("a string is not UTF-8");
       }
-      return legacy ? text(text.toStringUtf8()) : new Text(text);
+      return new Text(text);
     }
 
     /** Null if the field's type has no such value. */

@@ -4,7 +4,6 @@ import dev.firth.rowformat.BadValue;
 import dev.firth.rowformat.Bytes;
 import dev.firth.rowformat.Field;
 import dev.firth.rowformat.JsonText;
-import dev.firth.rowformat.LegacyReading;
 import dev.firth.rowformat.Swelling;
 import dev.firth.rowformat.UnknownFields;
 import dev.firth.wire.Limits;
@@ -44,11 +43,7 @@ final class RescuedFields implements UnknownFields {
     int itemEnd = collection.children[collection.children.length - 1].path.length();
     for (int i = mark; i < fields.size(); i++) {
       Found field = fields.get(i);
-      int rest =
-          LegacyReading.isActive()
-              ? field.path.indexOf('.', collection.path.length() + 1)
-              : itemEnd;
-      String path = collection.path + "[" + item + "]" + field.path.substring(rest);
+      String path = collection.path + "[" + item + "]" + field.path.substring(itemEnd);
       fields.set(i, new Found(counted(path), field.from, field.to));
     }
   }
@@ -66,7 +61,7 @@ final class RescuedFields implements UnknownFields {
     String previous = null;
     for (Found field : fields) {
       // A reader of the object would keep only one of the values.
-      if (field.path.equals(previous) && !LegacyReading.isActive()) {
+      if (field.path.equals(previous)) {
         throw new BadValue(BadValue.shorten(field.path), "it is given twice");
       }
       previous = field.path;

@@ -4,7 +4,6 @@ import dev.firth.rowformat.BadValue;
 import dev.firth.rowformat.Bytes;
 import dev.firth.rowformat.Field;
 import dev.firth.rowformat.Kind;
-import dev.firth.rowformat.LegacyReading;
 import dev.firth.rowformat.RowBytes;
 import dev.firth.rowformat.RowChecker;
 import dev.firth.rowformat.SentRow;
@@ -60,7 +59,7 @@ final class Salvage implements SentRow.Cells {
 
   @Override
   public boolean enter(Field field) {
-    if (field.kind != Kind.STRUCT || LegacyReading.isUpToRelease05()) {
+    if (field.kind != Kind.STRUCT) {
       return false;
     }
     entered.add(field);

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.firth.rowformat.LegacyReading;
 import dev.firth.rows.text.JsonRow;
 import dev.firth.wire.TypedJson;
 import java.io.ByteArrayOutputStream;
@@ -424,17 +423,6 @@ class ConversionTest {
       assertThatThrownBy(() -> new Conversion(STRICT, "").read(JsonRows.of(body)))
           .hasMessageContaining("not valid UTF-8");
     }
-  }
-
-  /** The digest of what it stored is all that a retry can be known by. */
-  @Test
-  void aLineWithABadByteCanStillBeReadAsTheLastReleaseDid() {
-    byte[] body = damaged("{'key':'a','stops':[{'name':'x?'}],'speed':1.5}");
-
-    List<BucketRows> parts =
-        LegacyReading.asRelease05(() -> new Conversion(RESCUING, "").read(JsonRows.of(body, true)));
-
-    assertThat(Layouts.read(RESCUING, parts).getFirst().getField("speed")).isNull();
   }
 
   /** Each question mark becomes a byte that UTF-8 does not have. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.core.JsonParser;
-import dev.firth.rowformat.LegacyReading;
 import dev.firth.rows.text.RowParser;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
@@ -21,15 +20,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.CRC32;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
@@ -84,37 +79,6 @@ class FormatsAgreeTest {
             "PROTOBUF long as double",
             "PROTOBUF double as long",
             "PROTOBUF double as float");
-  }
-
-  /** Each checksum is what this test gives on its release, with the ordinary reading. */
-  @Test
-  void theLegacyReadingsGiveTheRowsThatTheirReleasesStored() throws IOException {
-    assertThat(checksum(LegacyReading::of)).as("0.4.0").isEqualTo(3_337_770_220L);
-    assertThat(checksum(LegacyReading::asRelease05)).as("0.5.0").isEqualTo(1_838_045_271L);
-  }
-
-  private static long checksum(Function<Supplier<List<BucketRows>>, List<BucketRows>> release)
-      throws IOException {
-    CRC32 all = new CRC32();
-    Random random = new Random(1);
-    for (int seed = 0; seed < SEEDS; seed++) {
-      SentRows sent = new SentRows(seed);
-      RowSchema table = table(sent, List.of("rescue", "refuse", "add").get(seed % 3), "rescue");
-      for (Format format : formats(sent)) {
-        byte[] valid = format.body(sent, table);
-        for (int i = format == Format.PROTOBUF ? 20 : 0; i >= 0; i--) {
-          Conversion.Source write = format.source(i == 0 ? valid : Mutations.of(valid, random));
-          try {
-            release
-                .apply(() -> new Conversion(table, "").read(write))
-                .forEach(part -> all.update(part.bytes()));
-          } catch (FirthException _) {
-            all.update(0);
-          }
-        }
-      }
-    }
-    return all.getValue();
   }
 
   private static List<Format> formats(SentRows sent) {

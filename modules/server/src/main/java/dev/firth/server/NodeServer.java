@@ -322,8 +322,6 @@ public final class NodeServer implements AutoCloseable {
         Map.of(
             Frames.PROTOCOL,
             streams.upgradeFor(Sender.CLIENT),
-            Frames.ONE_BUCKET_PROTOCOL,
-            streams.upgradeFor(Sender.CLIENT),
             FlightServer.UPGRADE_PROTOCOL,
             puts.upgrade()),
         Map.of(

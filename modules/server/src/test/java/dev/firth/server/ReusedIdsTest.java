@@ -3,13 +3,10 @@ package dev.firth.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
 import com.google.protobuf.TextFormat;
 import dev.firth.client.FirthClient;
 import dev.firth.client.TableWriter;
-import dev.firth.runtime.Json;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -81,34 +78,6 @@ class ReusedIdsTest {
         assertThat(postProtobuf(cluster, node, id, first).text()).contains("\"duplicate\":true");
       }
     }
-  }
-
-  /** That release stored 2^32 + 5 as 5, and its records lack the flags that are removed here. */
-  @Test
-  void theRetryOfAWriteThatAnEarlierReleaseChangedIsADuplicate() throws Exception {
-    try (TestCluster upgraded = withTable(1)) {
-      assertThat(postProtobuf(upgraded, 0, "r:1", "0a01721005").status()).isEqualTo(200);
-      upgraded.server(0).drain().join();
-      Map<String, byte[]> store = upgraded.backup();
-      store.replaceAll((key, bytes) -> key.startsWith("buckets/") ? withoutFlags(bytes) : bytes);
-      upgraded.restore(store);
-
-      assertThat(postProtobuf(upgraded, 0, "r:1", "0a0172108580808010").text())
-          .contains("\"duplicate\":true");
-      assertThat(postProtobuf(upgraded, 0, "r:1", "0a0172108680808010").code())
-          .isEqualTo("invalid");
-    }
-  }
-
-  private static byte[] withoutFlags(byte[] bucketRecord) {
-    ObjectNode record = Json.read(bucketRecord, ObjectNode.class);
-    record.remove("crc32c");
-    ObjectNode ids = record.withObjectProperty("ids");
-    ids.remove("strict");
-    for (String names : List.of("digests", "recent")) {
-      ids.get(names).forEach(name -> ((ArrayNode) name).remove(name.size() - 1));
-    }
-    return Json.write(record);
   }
 
   @ParameterizedTest

@@ -49,7 +49,7 @@ class TicketTest {
     try (Socket socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), port)) {
       String request =
           "GET %s HTTP/1.1\r\nHost: localhost\r\nUpgrade: %s\r\n\r\n"
-              .formatted(Frames.PATH, Frames.ONE_BUCKET_PROTOCOL);
+              .formatted(Frames.PATH, Frames.PROTOCOL);
       socket.getOutputStream().write(request.getBytes(UTF_8));
       DataInputStream in = new DataInputStream(socket.getInputStream());
       StringBuilder head = new StringBuilder();

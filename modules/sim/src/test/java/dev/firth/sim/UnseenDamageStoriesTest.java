@@ -258,7 +258,7 @@ class UnseenDamageStoriesTest {
     Story story = new Story(seed, 1);
     settle(story, story.stream(0));
     String upper = bucketKey(story).replaceFirst("0$", "1");
-    IdSnapshot later = new IdSnapshot(99, List.of(), List.of(), List.of(), true, true, true);
+    IdSnapshot later = new IdSnapshot(99, List.of(), List.of(), List.of(), true, true);
     story
         .rig
         .store()

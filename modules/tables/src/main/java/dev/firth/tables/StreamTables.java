@@ -1,6 +1,5 @@
 package dev.firth.tables;
 
-import dev.firth.rows.SoughtRows;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.List;
@@ -71,9 +70,6 @@ public interface StreamTables {
    * every new one have its record. Can be repeated.
    */
   CompletableFuture<Optional<StreamTable>> finishDoubling(TableRef table, int buckets);
-
-  /** See {@link RowSearch#finds}. */
-  CompletableFuture<Boolean> finds(StreamTable table, SoughtRows rows);
 
   /** Reports a flush's files to compaction. See {@link CompactionPauses#ask}. */
   CompletableFuture<Long> pauseAfter(TableRef table, int files);

@@ -19,9 +19,7 @@ public record Basis(int revision, int specId, Claim claim, int schemaChecksum) {
     /** Take it, unless the table has a later revision. */
     NEW,
     /** Turn it back. Its rows no longer fit the table, and can only be a duplicate. */
-    REPEAT,
-    /** The same, for rows as release 0.4.0 read them. They can only repeat a write of that time. */
-    LEGACY_REPEAT
+    REPEAT
   }
 
   public Basis(int revision, int specId, Claim claim) {

@@ -23,9 +23,6 @@ public final class Frames {
   public static final String PATH = "/api/stream";
   public static final String PROTOCOL = "firth/3";
 
-  /** The same without spread shares. Its clients can write to only one bucket at a time. */
-  public static final String ONE_BUCKET_PROTOCOL = "firth/2";
-
   /** The same frames between nodes, whose shares must not be forwarded again. */
   public static final String PEER_PROTOCOL = "firth-peer/3";
 
@@ -67,22 +64,13 @@ public final class Frames {
   public static final byte GZIP = 1;
   public static final byte ZSTD = 2;
 
-  /**
-   * Clients up to 0.3.0 add this to a share's type, and a count: the least of N, N/2, N/4 and so on
-   * under which no other share of the write would be in its bucket.
-   */
-  private static final int SAYS_WHOLE = 64;
-
   /** Added to a share's type when its {@link Basis} comes last before its rows. */
   private static final int SAYS_BASIS = 32;
-
-  /** Clients of 0.3.0 add this to the type of each share of a write that they have split. */
-  private static final int SAYS_SIBLINGS = 16;
 
   /** Added to a share's type if it has {@link Basis#schemaChecksum}. */
   private static final byte SAYS_CHECKSUM = (byte) 128;
 
-  private static final int SAYS_ANY = SAYS_CHECKSUM | SAYS_WHOLE | SAYS_BASIS | SAYS_SIBLINGS;
+  private static final int SAYS_ANY = SAYS_CHECKSUM | SAYS_BASIS;
 
   private static final List<Basis.Claim> CLAIMS = List.of(Basis.Claim.values());
 
@@ -256,7 +244,6 @@ public final class Frames {
     String after = getText(frame, Limits.WRITE_ID_BYTES, "preceding write ID");
     int schemaId = Counts.getInt(frame);
     int rowCount = Counts.getInt(frame);
-    requireWhole(frame);
     Basis basis = (type(frame) & SAYS_BASIS) == 0 ? Basis.NONE : getBasis(frame);
     if ((type(frame) & SAYS_CHECKSUM) != 0) {
       basis = basis.withChecksum(Counts.getInt(frame));
@@ -304,19 +291,6 @@ public final class Frames {
     byte[] hashes = new byte[count * Long.BYTES];
     frame.get(hashes);
     return new ProducerBatch(hash, answeredThrough, resumes, ByteBuffer.wrap(hashes));
-  }
-
-  /** Refuses a share that an older client has split from its write, or may have. */
-  private static void requireWhole(ByteBuffer frame) {
-    boolean split = (type(frame) & SAYS_SIBLINGS) != 0;
-    if (!split && (type(frame) & SAYS_WHOLE) != 0) {
-      // A lone share gives N's odd factor. Only clients that send a checksum mark their siblings.
-      split = Counts.getInt(frame) % 2 == 0 || (type(frame) & SAYS_CHECKSUM) == 0;
-    }
-    if (split) {
-      throw invalid(
-          "A write must be sent whole, and this client may have split it. Upgrade the client to 0.4.0 or later");
-    }
   }
 
   private static Basis getBasis(ByteBuffer frame) {

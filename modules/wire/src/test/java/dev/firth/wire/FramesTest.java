@@ -11,8 +11,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class FramesTest {
   private static final TableRef TABLE = new TableRef(new UUID(1, 2), new TableName("a.b", "c"));
@@ -70,25 +68,6 @@ class FramesTest {
 
       assertThat(read.parts()).hasSameSizeAs(parts).startsWith(parts.get(0), parts.get(1));
       assertThat(read.parts().equals(parts)).isEqualTo(owners == 3);
-    }
-  }
-
-  /** Clients up to 0.3.0 add 64 and a count, 128 and a checksum, and 16 for a split write. */
-  @ParameterizedTest
-  @CsvSource({"64, 1, false", "192, 1, true", "192, 3, true", "192, 6, false", "208, 1, false"})
-  void aShareOfAnOlderClientIsTakenOnlyIfItIsItsWholeWrite(int flags, int count, boolean taken) {
-    ByteBuffer head = frameOf(SHARE.with(ByteBuffer.allocate(0)));
-    ByteBuffer frame = ByteBuffer.allocate(128).put(head).put((byte) count);
-    if (flags >= 128) {
-      frame.put((byte) 99);
-    }
-    frame.put(SHARE.rows().duplicate()).put(0, (byte) (Frames.TICKETED_SHARE | flags)).flip();
-
-    if (taken) {
-      assertThat(Frames.getShare(frame, uuid -> null).rows()).isEqualTo(SHARE.rows());
-    } else {
-      assertThatThrownBy(() -> Frames.getShare(frame, uuid -> null))
-          .hasMessageContaining("Upgrade");
     }
   }
 

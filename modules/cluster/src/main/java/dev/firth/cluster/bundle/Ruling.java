@@ -5,11 +5,10 @@ import java.util.List;
 
 /** What follows for a write from all its owners' findings. */
 sealed interface Ruling {
-  Ruling NEW = new Log(List.of());
+  Ruling NEW = new Log();
   Ruling LATER = new Later();
 
-  /** It is to be logged, but for the buckets in which an earlier release has left its rows. */
-  record Log(List<Answer.Ack> stored) implements Ruling {}
+  record Log() implements Ruling {}
 
   /** Its ID is used, and it adds no rows. {@code parts} are where the same rows already lie. */
   record Duplicate(List<Answer.Ack> parts) implements Ruling {}

@@ -193,7 +193,7 @@ public final class BucketRecords {
 
   public CompletableFuture<Read> handOver(
       Read from, @Nullable Member to, IdSnapshot ids, List<Tail> tails) {
-    return swap(from, to, false, ids.asStrict(), from.record().buckets(), tails);
+    return swap(from, to, false, ids, from.record().buckets(), tails);
   }
 
   /** Closes a bucket, leaving the record of its lower half in a table of so many buckets. */

@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Puts the maps in one table's shares in order before they are logged, so that a checksum does not
- * depend on the order in which they came. The owner does it and not the first node, because it also
- * needs a repeat as it came: releases up to 0.2.0 stored the checksums of unsorted rows.
+ * depend on the order in which they came.
  */
 final class MapOrder {
   /** A share up to this size takes a few milliseconds at worst, and is sorted on the loop. */

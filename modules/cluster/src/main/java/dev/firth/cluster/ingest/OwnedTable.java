@@ -74,7 +74,6 @@ public final class OwnedTable implements KnownTable.Owner {
   final Settlement settlement;
   final Reservations reservations;
   private final Respite respite;
-  private final BareIds bareIds;
   private final Repeats repeats = new Repeats();
   private final Tickets tickets;
   private final Coordination coordination;
@@ -107,7 +106,6 @@ public final class OwnedTable implements KnownTable.Owner {
     this.context = context;
     this.known = known;
     this.log = log;
-    this.bareIds = new BareIds(context, known);
     this.admission = admission;
     this.flusher = new TableFlusher(context, known, admission.backlog());
     this.grants = new Grants(flusher.account());
@@ -286,11 +284,6 @@ public final class OwnedTable implements KnownTable.Owner {
       keyText = known.current().layout().keyText();
     }
     return Home.of(id, keyText, count);
-  }
-
-  /** See {@link BareIds}. */
-  public CompletableFuture<Boolean> hasRowsOf(List<Share> shares) {
-    return bareIds.hasRowsOf(shares);
   }
 
   /** Why the table takes no writes on this node, if it does not. */

@@ -49,7 +49,7 @@ public record Promise(
 
     /** Whether a write under the ID will add no rows. */
     public boolean isUsed() {
-      return state == State.USED || seen.stream().anyMatch(Seen::coversWholeWrite);
+      return state == State.USED || !seen.isEmpty();
     }
 
     boolean mayBeLogged() {
@@ -68,13 +68,7 @@ public record Promise(
       long epoch,
       List<Digest> digests,
       Sighting.@Nullable Recent recent,
-      boolean awaitsCommit) {
-
-    /** Releases up to 0.3.0 stored a digest of only the bucket's own rows, or none. */
-    public boolean coversWholeWrite() {
-      return digests.stream().anyMatch(digest -> digest.kind() != Digest.Kind.CRC32C);
-    }
-  }
+      boolean awaitsCommit) {}
 
   public static Promise refusing(Answer.Refusal refusal) {
     return new Promise(0, 0, false, false, List.of(), refusal, List.of());

@@ -7,7 +7,6 @@ import dev.firth.rows.RowSchema;
 import dev.firth.rows.Spellings;
 import dev.firth.rows.StreamLayout;
 import dev.firth.wire.Answer;
-import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Share;
 import java.util.Collections;
@@ -24,8 +23,7 @@ import org.apache.iceberg.types.TypeUtil;
 /**
  * Tells a retry from other rows under the same ID. Equal rows in one schema have equal bytes,
  * whatever format they were sent in, so a retry is encoded in its first try's schema and compared
- * with that one's digest. What cannot be compared is refused. {@link BareIds} judges where there is
- * no digest. Each table has its own.
+ * with that one's digest. What cannot be compared is refused. Each table has its own.
  */
 public final class Repeats {
   /** What a comparison shows. An ID may have several digests, and then the earliest here holds. */
@@ -35,8 +33,8 @@ public final class Repeats {
     /** The rows differ, but perhaps only by what an older schema could not hold. */
     OLDER_SCHEMA,
     OTHER_ROWS,
-    /** The ID has no digest, and the rows have not been found in the table. */
-    NOT_FOUND
+    /** The ID has no digest. */
+    NO_DIGEST
   }
 
   /** So many pairs of schemas stay compiled. Repeats come in runs, from few of them. */
@@ -56,21 +54,13 @@ public final class Repeats {
         .anyMatch(digest -> digest.schemaId() > Collections.max(layout.schemas().keySet()));
   }
 
-  /**
-   * Tries the share with its maps sorted, as they are logged now, and as it came, as they once
-   * were. It then tries both with the NaNs that other senders would have given.
-   */
-  public Verdict compare(StreamLayout layout, Share share, Share sorted, List<Digest> first) {
-    Verdict verdict = compare(layout, sorted, first);
-    if (verdict == Verdict.RETRY) {
-      return verdict;
-    }
+  /** Tries a share whose maps are sorted, and then with the NaNs that other senders would give. */
+  public Verdict compare(StreamLayout layout, Share sorted, List<Digest> first) {
+    Verdict verdict = compareAsIs(layout, sorted, first);
     boolean retry =
-        Stream.of(sorted, share)
-            .distinct()
-            .flatMap(one -> Stream.concat(Stream.of(one), withOtherNans(layout, one)))
-            .skip(1)
-            .anyMatch(other -> compare(layout, other, first) == Verdict.RETRY);
+        verdict == Verdict.RETRY
+            || withOtherNans(layout, sorted)
+                .anyMatch(other -> compareAsIs(layout, other, first) == Verdict.RETRY);
     return retry ? Verdict.RETRY : verdict;
   }
 
@@ -90,17 +80,14 @@ public final class Repeats {
     return type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE;
   }
 
-  Verdict compare(StreamLayout layout, Share share, List<Digest> first) {
+  private Verdict compareAsIs(StreamLayout layout, Share share, List<Digest> first) {
     return first.stream()
         .map(digest -> compare(layout, share, digest))
         .min(Comparator.naturalOrder())
-        .orElse(Verdict.NOT_FOUND);
+        .orElse(Verdict.NO_DIGEST);
   }
 
   private Verdict compare(StreamLayout layout, Share share, Digest first) {
-    if (share.basis().claim() == Basis.Claim.LEGACY_REPEAT && first.strict()) {
-      return Verdict.OTHER_ROWS;
-    }
     Stream<Retries.Encoded> encodings = Stream.of(new Retries.Encoded(share.rows(), false));
     if (share.schemaId() != first.schemaId()) {
       if (!layout.schemas().keySet().containsAll(Set.of(share.schemaId(), first.schemaId()))) {
@@ -149,11 +136,11 @@ public final class Repeats {
               "The ID '%s' was used for other rows in %s. Each write needs its own ID."
                   .formatted(id, bucket),
               schemaId);
-      case NOT_FOUND ->
+      case NO_DIGEST ->
           new Answer.Refusal(
               ErrorCode.CONFLICT,
               used
-                  + " by release 0.1.0, and these rows were not found in the table. New rows need a new ID. If they are that write's, it was written: do not send it again.");
+                  + " by a write whose rows cannot be compared with these. New rows need a new ID. If these are that write's, do not send them under another ID: look for them in the table.");
       case RETRY -> throw new IllegalArgumentException("A retry is not refused");
     };
   }
@@ -181,7 +168,7 @@ public final class Repeats {
 
   static List<Digest> digests(Sighting first) {
     return switch (first) {
-      case Sighting.Recent recent -> List.of(recent.toDigest());
+      case Sighting.Recent recent -> recent.digests();
       case Sighting.Old old -> old.digests();
       default -> throw new IllegalArgumentException("There is no first try in " + first);
     };

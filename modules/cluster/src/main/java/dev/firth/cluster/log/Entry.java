@@ -15,7 +15,7 @@ import java.util.function.Function;
  * @param specId the partition spec that the rows were checked against, or {@link Basis#NO_SPEC}
  * @param length of the rows, in bytes
  * @param checksum the CRC32C of the rows
- * @param digest see {@link Digest#of}, or {@link #NO_DIGEST}
+ * @param digest see {@link Digest#of}, or {@link Digest#NONE}
  * @param stub see {@link dev.firth.wire.Place#stub}
  */
 public record Entry(
@@ -32,9 +32,6 @@ public record Entry(
     String id) {
   /** The offset of a share in a segment that cannot be read. No head covers it. */
   public static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
-
-  /** That of an entry in format 1 or 2, whose checksum serves as its digest. */
-  public static final long NO_DIGEST = 0;
 
   static final int MAX_BYTES = 44 + Limits.WRITE_ID_BYTES;
 
@@ -71,10 +68,7 @@ public record Entry(
 
   /** What its bucket remembers of the write. */
   public Sighting.Recent sighting() {
-    return digest == NO_DIGEST
-        ? new Sighting.Recent(
-            offset, rowCount, schemaId, Digest.Kind.CRC32C, checksum, (int) epoch, stub, 0, false)
-        : new Sighting.Recent(offset, rowCount, schemaId, digest, (int) epoch, stub);
+    return new Sighting.Recent(offset, rowCount, schemaId, digest, (int) epoch, stub);
   }
 
   void writeTo(ByteBuffer out) {
@@ -114,7 +108,7 @@ public record Entry(
               specId,
               in.getInt(),
               in.getInt(),
-              withDigests ? in.getLong() : NO_DIGEST,
+              withDigests ? in.getLong() : Digest.NONE,
               stub,
               id.apply(in)));
     }

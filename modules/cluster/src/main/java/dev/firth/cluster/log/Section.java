@@ -45,7 +45,7 @@ public final class Section {
     }
   }
 
-  /** {@code digest} is that of the whole write, or {@link Entry#NO_DIGEST} if this is all of it. */
+  /** {@code digest} is that of the whole write, or {@link Digest#NONE} if this is all of it. */
   Entry append(Share share, long epoch, long offset, long digest, ByteBufAllocator allocator) {
     int length = share.rows().remaining();
     if (length > 0 && (chunks.isEmpty() || chunks.getLast().writableBytes() < length)) {
@@ -72,7 +72,7 @@ public final class Section {
             share.basis().specId(),
             length,
             checksum,
-            digest == Entry.NO_DIGEST ? Digest.of(share.rows()) : digest,
+            digest == Digest.NONE ? Digest.of(share.rows()) : digest,
             share.place().stub(),
             share.id());
     int start = entries.position();

@@ -6,9 +6,9 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Fixtures;
 import dev.firth.cluster.Fixtures.HoldingStore;
 import dev.firth.cluster.FlowLimits;
-import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.LogWriter;
 import dev.firth.cluster.log.Section;
+import dev.firth.ids.Digest;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.wire.Place;
@@ -94,7 +94,7 @@ class BacklogTest {
   @Test
   void aLateLogShutsTheWindow() {
     store.hold("logs/");
-    log.append(TABLE, TINY, 1, 0, Entry.NO_DIGEST, 0);
+    log.append(TABLE, TINY, 1, 0, Digest.NONE, 0);
     pass(2 * FlowLimits.LOG_MS);
     assertThat(backlog.room()).isZero();
   }
@@ -158,7 +158,7 @@ class BacklogTest {
     long taken = 0;
     while (backlog.room() > 0) {
       for (int i = 0; i < 20_000; i++, taken++) {
-        flooded.hold(log.append(TABLE, TINY, 1, 0, Entry.NO_DIGEST, 0).memoryBytes());
+        flooded.hold(log.append(TABLE, TINY, 1, 0, Digest.NONE, 0).memoryBytes());
       }
       pass(100);
       backlog.measureReplay(0);

@@ -6,13 +6,13 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Fixtures;
 import dev.firth.cluster.Records;
 import dev.firth.cluster.checkpoint.Holdings;
-import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.LogWriter;
 import dev.firth.cluster.log.Note;
 import dev.firth.cluster.log.PartId;
 import dev.firth.cluster.log.Section;
 import dev.firth.cluster.membership.Decisions;
 import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.ids.Digest;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.store.MemoryStore;
@@ -152,7 +152,7 @@ final class LoggedEndsTest {
 
   private void append(TableRef table, long offset) {
     var share = new Share(table, 0, "w:" + offset, Place.ALONE, 0, 1, ByteBuffer.allocate(8));
-    log.append(table, share, 1, offset, Entry.NO_DIGEST, 0);
+    log.append(table, share, 1, offset, Digest.NONE, 0);
   }
 
   private long end(TableRef table) {

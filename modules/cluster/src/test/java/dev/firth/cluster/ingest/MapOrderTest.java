@@ -6,7 +6,6 @@ import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import dev.firth.ids.Digest;
 import dev.firth.rows.JsonRows;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.Spellings;
@@ -52,14 +51,6 @@ class MapOrderTest {
   @Test
   void sortingKeepsEachKeysValue() {
     assertThat(sorted).isEqualTo(share("{'ab': null, 'b': {'-1': 'yy', '7': 'x'}, 'c': {}}"));
-  }
-
-  @Test
-  void theChecksumOfRowsThatWereLoggedUnsortedStillMatches() {
-    List<Digest> first = List.of(new Digest(0, Digest.of(unsorted.rows())));
-
-    assertThat(new Repeats().compare(LAYOUT, unsorted, sorted, first))
-        .isEqualTo(Repeats.Verdict.RETRY);
   }
 
   @Test

@@ -9,13 +9,10 @@ import dev.firth.ids.Digest;
 import dev.firth.rows.JsonRows;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
-import dev.firth.runtime.Crc;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -25,7 +22,6 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatsTest {
   private static final TableRef TABLE = new TableRef(new UUID(1, 2), new TableName("a", "b"));
@@ -55,29 +51,6 @@ class RepeatsTest {
         assertThat(isRetry(split(rows(2, 7), schema, 1).getFirst(), first)).isFalse();
       }
     }
-  }
-
-  @Test
-  void aCrcThatAnEarlierReleaseStoredStillTellsARetry() {
-    int crc = Crc.of(split(rows(3, 7), 0, 1).getFirst().rows());
-    List<Digest> first = List.of(new Digest(0, Digest.Kind.CRC32C, crc, 0, false));
-    assertThat(isRetry(split(rows(3, 7), 1, 1).getFirst(), first)).isTrue();
-    assertThat(isRetry(split(rows(3, 8), 1, 1).getFirst(), first)).isFalse();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A CRC is the same for all values that end in their own",
-      withExceptions = AssertionError.class)
-  void otherRowsWithTheSameCrcAreNoRetryOfAnOldWrite() {
-    int crc = Crc.of(endingInItsCrc(1).rows());
-    List<Digest> first = List.of(new Digest(1, Digest.Kind.CRC32C, crc, 0, false));
-    assertThat(isRetry(endingInItsCrc(2), first)).isFalse();
-  }
-
-  private static Share endingInItsCrc(int value) {
-    long crc = Crc.of(ByteBuffer.allocate(4).order(ByteOrder.LITTLE_ENDIAN).putInt(0, value));
-    return split("{\"key\": 3, \"n\": %d}".formatted((crc << 32) | value), 1, 1).getFirst();
   }
 
   @Test

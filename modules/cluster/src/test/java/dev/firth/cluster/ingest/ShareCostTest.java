@@ -8,7 +8,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Fixtures;
 import dev.firth.cluster.Fixtures.HoldingStore;
 import dev.firth.cluster.FlowLimits;
-import dev.firth.cluster.log.Entry;
+import dev.firth.ids.Digest;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.rows.BucketRows;
 import dev.firth.rows.JsonRows;
@@ -55,7 +55,7 @@ class ShareCostTest {
     long before = ingest.backlog().room();
 
     OwnedTable table = own(layout);
-    table.append(share(layout, json), 1, 0, Entry.NO_DIGEST, FlowLimits.SHARE_COST);
+    table.append(share(layout, json), 1, 0, Digest.NONE, FlowLimits.SHARE_COST);
 
     assertThat(before - ingest.backlog().room())
         .isGreaterThan((long) ITEMS * COLUMNS / FlowLimits.CELLS_PER_BYTE);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Fixtures;
 import dev.firth.cluster.Fixtures.HoldingStore;
+import dev.firth.ids.Digest;
 import dev.firth.rowformat.LoggedRows;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.store.Listed;
@@ -321,7 +322,7 @@ class LogTest {
         new Share(table, 0, "é:" + offset, Place.ALONE, 0, 1, rows),
         1,
         offset,
-        Entry.NO_DIGEST,
+        Digest.NONE,
         0);
     log.answer(new Answer.Ack(0, 1, offset++, 1, false, ""), answers::add);
     return bytes;

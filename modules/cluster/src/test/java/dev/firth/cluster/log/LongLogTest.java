@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.cluster.Fixtures;
 import dev.firth.cluster.Fixtures.HoldingStore;
+import dev.firth.ids.Digest;
 import dev.firth.rowformat.LoggedRows;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.store.Storage;
@@ -91,7 +92,7 @@ class LongLogTest {
 
   private static void append(LogWriter log, TableRef table, int offset) {
     Share share = new Share(table, 0, "w:" + offset, Place.ALONE, 0, 1, rows(offset));
-    log.append(table, share, 1, offset, Entry.NO_DIGEST, 0);
+    log.append(table, share, 1, offset, Digest.NONE, 0);
   }
 
   private static ByteBuffer rows(int offset) {

@@ -6,7 +6,6 @@ import dev.firth.rowformat.BadValue;
 import dev.firth.rowformat.Bytes;
 import dev.firth.rowformat.Field;
 import dev.firth.rowformat.Kind;
-import dev.firth.rowformat.LegacyReading;
 import dev.firth.rowformat.RowBytes;
 import dev.firth.rowformat.RowChecker;
 import dev.firth.rowformat.SentRow;
@@ -306,9 +305,7 @@ final class Binder {
       Array array = entries.children()[side];
       Objects.checkFromIndexSize(from, count, array.length());
       IntFunction<String> names;
-      if (LegacyReading.isActive()) {
-        names = Integer::toString;
-      } else if (side == 1) {
+      if (side == 1) {
         names = new KeyTexts(map.children[0], out, firstKey);
       } else {
         names =

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.firth.rowformat.BadValue;
 import dev.firth.rowformat.Bytes;
 import dev.firth.rowformat.JsonText;
-import dev.firth.rowformat.LegacyReading;
 import dev.firth.rowformat.RowBytes;
 import dev.firth.rowformat.UnknownFields;
 import dev.firth.rows.arrow.Vector.Copier;
@@ -281,7 +280,7 @@ final class JsonBinder {
         type,
         (array, i) -> {
           long count = array.integer(0, i, bytes, true);
-          if (!isSpelledWhole(type, unit, count) && !LegacyReading.isActive()) {
+          if (!isSpelledWhole(type, unit, count)) {
             return count;
           }
           try {

@@ -1,6 +1,5 @@
 package dev.firth.rows.text;
 
-import dev.firth.rowformat.LegacyReading;
 import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -72,7 +71,7 @@ public final class IsoTimes {
 
   /** A year outside 0 to 9999 is written in the expanded form, with its sign. */
   private static boolean isSigned(char[] text, int from, int to) {
-    return from < to && (text[from] == '+' || text[from] == '-') && !LegacyReading.isActive();
+    return from < to && (text[from] == '+' || text[from] == '-');
   }
 
   private static int expandedDay(char[] text, int from, int to) {

@@ -3,7 +3,6 @@ package dev.firth.rows.text;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.firth.rowformat.LegacyReading;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.Random;
@@ -43,12 +42,6 @@ class IsoTimesTest {
   void refusesWhatIsMalformedOrOutOfRange(String text) {
     assertThatThrownBy(() -> micros(text)).isInstanceOf(DateTimeException.class);
     assertThatThrownBy(() -> day(text)).isInstanceOf(DateTimeException.class);
-  }
-
-  @Test
-  void aRetryOfWhatTheLastReleaseRescuedIsBadForTheSameReason() {
-    assertThatThrownBy(() -> LegacyReading.of(() -> micros("+10000-01-01T00:00:00Z")))
-        .hasMessage("it is not in ISO 8601 form");
   }
 
   private static long micros(String text) {

@@ -2,7 +2,6 @@ package dev.firth.server.ingest;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.firth.rowformat.LegacyReading;
 import dev.firth.rows.Conversion;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
@@ -32,22 +31,12 @@ import org.apache.commons.codec.digest.DigestUtils;
  * Recognises a retry that the table would now turn into other rows than it did at first, or refuse.
  * A field that was rescued may have become a column, for example, or a bad row may now fit. The
  * owner says which schema the first try had, and the retry is converted to that schema again, under
- * each of the rules that the table has had, and as earlier releases read it. That of 0.4.0 counts
- * only if it logged the first try. Its methods are called on the I/O thread that they take.
+ * each of the rules that the table has had. Its methods are called on the I/O thread that they
+ * take.
  */
 public final class FirstTries {
   private static final List<ErrorCode> IN_DOUBT =
       List.of(ErrorCode.ID_REUSED, ErrorCode.CONFLICT, ErrorCode.INVALID, ErrorCode.TOO_LARGE);
-
-  /**
-   * How this release, 0.5.0 and 0.4.0 ran a conversion. The second differs only in bad rows, which
-   * hold their original bytes, so it cannot take another write for this one.
-   */
-  private static final List<Function<Supplier<Write>, Write>> RELEASES =
-      List.of(
-          conversion -> conversion.get().asRepeat(),
-          conversion -> LegacyReading.asRelease05(conversion).asRepeat(),
-          conversion -> LegacyReading.of(conversion).as(Basis.Claim.LEGACY_REPEAT));
 
   private final Intake intake;
 
@@ -172,11 +161,8 @@ public final class FirstTries {
         }
       }
     }
-    return RELEASES.stream()
-        .<Function<Sent, Write>>flatMap(
-            release ->
-                readings.stream()
-                    .map(reading -> sent -> release.apply(() -> sent.convert(reading.get()))))
+    return readings.stream()
+        .<Function<Sent, Write>>map(reading -> sent -> sent.convert(reading.get()).asRepeat())
         .iterator();
   }
 

@@ -11,7 +11,6 @@ import dev.firth.tables.CompactionPauses;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
-import dev.firth.tables.RowSearch;
 import dev.firth.tables.StreamTables;
 import dev.firth.tables.TableFiles;
 import dev.firth.tables.catalog.ImportHeads;
@@ -96,7 +95,7 @@ public final class Tables {
             context, commits, thinner, mender, latest, readerConfig, answerBytes, graceMs);
     pauses = new CompactionPauses(peers, owners);
     files = new Rewrites(context, commits);
-    streams = new Streams(context, commits, pauses, new RowSearch(loop, storage, files));
+    streams = new Streams(context, commits, pauses);
     imports = new ImportHeads(context, commits);
     replay =
         new Replay(

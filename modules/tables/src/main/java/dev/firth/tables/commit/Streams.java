@@ -2,7 +2,6 @@ package dev.firth.tables.commit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.firth.rows.SoughtRows;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.BucketLogs;
 import dev.firth.tables.CompactionPauses;
@@ -10,7 +9,6 @@ import dev.firth.tables.Evidence;
 import dev.firth.tables.Flush;
 import dev.firth.tables.Head;
 import dev.firth.tables.Membership;
-import dev.firth.tables.RowSearch;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.StreamTables;
 import dev.firth.tables.head.Floor;
@@ -40,24 +38,17 @@ public final class Streams implements StreamTables {
   private final Commits commits;
   private final CompactionPauses pauses;
   private final HeadUpgrade upgrade;
-  private final RowSearch search;
   private final Set<UUID> met = new HashSet<>();
 
   /** For each table, the counter of the latest definition that this node has handed out. */
   private final Map<UUID, Long> handedOut = new HashMap<>();
 
-  public Streams(Context context, Commits commits, CompactionPauses pauses, RowSearch search) {
-    this.search = search;
+  public Streams(Context context, Commits commits, CompactionPauses pauses) {
     this.pauses = pauses;
     this.heads = context.heads();
     this.owners = context.owners();
     this.commits = commits;
     this.upgrade = new HeadUpgrade(context.loop(), context.storage(), heads);
-  }
-
-  @Override
-  public CompletableFuture<Boolean> finds(StreamTable table, SoughtRows rows) {
-    return search.finds(table, rows);
   }
 
   @Override
