@@ -4,6 +4,7 @@ import static dev.firth.sim.Story.FOREVER;
 import static dev.firth.sim.Story.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
@@ -58,6 +59,39 @@ final class CoordinatorStoriesTest {
     story.world.run(150);
 
     assertThat(story.record(coordinator).progress().decisions().aborted()).isNotEmpty();
+    story.end();
+  }
+
+  @Stories
+  void aBundleIsAbortedBeforeItsPausedOwnerIsFrozen(long seed) {
+    Story story = new Story(seed, BUCKETS);
+    IntStream.range(3, 10).forEach(n -> story.until(story.rig.start("node-" + n)::started));
+    story.world.run(3_000);
+    List<Stream> gateway = streams(story);
+    story.until(WholeWrite.send(gateway, "first").getFirst()::visible);
+    // An heir of the owner would suspect it by itself.
+    String coordinator = story.incarnation(0);
+    int bucket =
+        IntStream.range(1, BUCKETS)
+            .filter(b -> story.owner(b) != story.owner(0))
+            .filter(
+                b ->
+                    !story
+                        .record(story.incarnation(b))
+                        .progress()
+                        .heirsBusy()
+                        .containsKey(coordinator))
+            .min()
+            .orElseThrow();
+    String owner = story.incarnation(bucket);
+    story.faults.hold(at(story.owner(bucket), Step.SEGMENT), FOREVER);
+    WholeWrite.send(gateway, "aborted");
+    story.world.run(150);
+
+    story.faults.pause(story.owner(bucket), FOREVER);
+    story.until(() -> story.total("bundles_aborted") > 0);
+
+    assertThat(story.record(owner).state()).isEqualTo(NodeRecord.State.LIVE);
     story.end();
   }
 

@@ -63,6 +63,40 @@ class TakeoverCostStoriesTest {
     story.end();
   }
 
+  @Stories
+  void noBucketIsGivenToANodeThatHasFailedToo(long seed) {
+    Story story = new Story(seed, 32);
+    IntStream.range(3, 6).forEach(n -> story.until(story.rig.start("node-" + n)::started));
+    story.world.run(3_000);
+    story.writeFor(IntStream.range(0, 32).mapToObj(story::stream).toList(), 1_000);
+    Host killed = story.owner(0);
+    Host paused = story.owner(1);
+    List<Integer> buckets =
+        IntStream.range(0, 32).filter(bucket -> story.owner(bucket) == killed).boxed().toList();
+
+    story.rig.store().setLatency(50, 80);
+    story.faults.pause(paused, FOREVER);
+    story.faults.crash(killed, FOREVER);
+    story.until(() -> buckets.stream().noneMatch(bucket -> story.owner(bucket) == killed));
+
+    assertThat(buckets).hasSizeGreaterThan(4).noneMatch(bucket -> story.owner(bucket) == paused);
+    story.end();
+  }
+
+  @Stories
+  void aNewCoordinatorReadsNoRecordOfABucketThatItsCellHolds(long seed) {
+    Story story = new Story(seed, 64);
+    List<Stream> streams = IntStream.range(0, 64).mapToObj(story::stream).toList();
+    story.writeFor(streams, 500);
+    story.world.run(5_000);
+
+    List<Request> reads = record(story, Story.at(story.owner(0), Step.READ_BUCKET));
+    story.until(WholeWrite.send(streams, "whole").getFirst()::acknowledged);
+
+    assertThat(reads).hasSizeLessThan(3);
+    story.end();
+  }
+
   private static List<Request> record(Story story, Predicate<Request> wanted) {
     List<Request> seen = new ArrayList<>();
     var _ =

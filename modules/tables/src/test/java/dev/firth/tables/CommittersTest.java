@@ -55,6 +55,21 @@ final class CommittersTest {
   }
 
   @Test
+  void aFlushThatIsGivenBackAndOfferedAgainReachesAStandIn() {
+    TestCluster cluster = new TestCluster(1, 3);
+    StreamTable table = cluster.create(3);
+    flushAll(cluster, table, 0);
+    Flush afterAGap = cluster.flush(table, 0, 2, 3);
+
+    for (long endMs = cluster.loop.nowMs() + 10_000; cluster.loop.nowMs() < endMs; ) {
+      assertThat(cluster.commit(0, table, afterAGap).getFirst()).isOne();
+      cluster.loop.advance(500);
+    }
+
+    assertThat(cluster.count("commit_failovers")).isPositive();
+  }
+
+  @Test
   void aSlowStoreDeposesNobody() {
     for (long seed = 1; seed <= 3; seed++) {
       TestCluster cluster = onSlowStore(seed, 8);

@@ -7,6 +7,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.directory.BucketRecords.Read;
 import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Timing;
@@ -32,6 +33,7 @@ import java.util.stream.Stream;
 public final class OwnerNews {
   private static final String NEWS = "new-owners";
   private static final String COMMITTED = "tails-committed";
+  private static final String HELD = "held-buckets";
   private static final long CALL_TIMEOUT_MS = 2_000;
 
   /** An adoption takes two trips. One new owner that is slower holds up no news of the others. */
@@ -77,6 +79,9 @@ public final class OwnerNews {
     this.adopt = adopt;
     context
         .peers()
+        .serve(HELD, table -> completedFuture(Json.write(held(Json.read(table, TableRef.class)))));
+    context
+        .peers()
         .serve(
             NEWS,
             request -> {
@@ -90,6 +95,23 @@ public final class OwnerNews {
               hear(Json.read(request, Committed.class));
               return completedFuture(new byte[0]);
             });
+  }
+
+  /** Asks a node which of a table's buckets it takes writes for. One that is late has none. */
+  public CompletableFuture<List<Change>> heldBy(Member node, TableRef table) {
+    return context
+        .peers()
+        .call(node.url(), HELD, Json.write(table), Timing.TRIP_MS)
+        .handle(
+            (body, error) -> error == null ? List.of(Json.read(body, Change[].class)) : List.of());
+  }
+
+  private List<Change> held(TableRef table) {
+    return ingest.table(table).stream()
+        .flatMap(owned -> owned.buckets().stream())
+        .filter(OwnedBucket::accepting)
+        .map(bucket -> new Change(table, bucket.number(), bucket.epoch(), context.self()))
+        .toList();
   }
 
   /** The listener hears of a bucket that comes to this node again, once it takes writes here. */

@@ -84,6 +84,13 @@ public record Progress(
         decisions);
   }
 
+  /** Whether the heartbeat that carried this is known to be older than a time of day. */
+  public boolean wasSentBefore(long wallMs) {
+    return clock != null
+        && clockBaseMs != null
+        && clockBaseMs + clock.offsetAt(clockBaseMs) < wallMs;
+  }
+
   Progress withClock(ClusterClock.Time time) {
     return new Progress(
         position,

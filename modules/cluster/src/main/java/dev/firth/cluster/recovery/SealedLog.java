@@ -12,6 +12,7 @@ import dev.firth.cluster.directory.BucketRecords.Read;
 import dev.firth.cluster.directory.Directory;
 import dev.firth.cluster.log.Tail;
 import dev.firth.cluster.placement.BucketLoad;
+import dev.firth.cluster.placement.Placement;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.BucketLogs;
@@ -62,7 +63,7 @@ final class SealedLog {
 
   private final String cause;
   private final Map<TableRef, Phase> phases = new LinkedHashMap<>();
-  private final Map<BucketLoad.Key, Member> successors;
+  private final CompletableFuture<Map<BucketLoad.Key, Member>> successors;
 
   /** The tables that have failed here, or are overdue, so that other heirs should try them too. */
   private final Set<TableRef> troubled = new HashSet<>();
@@ -81,6 +82,7 @@ final class SealedLog {
       CoHeirs others,
       ReadAhead source,
       ReadAhead.Contents contents,
+      CompletableFuture<List<Member>> takers,
       long startMs,
       String cause) {
     this.tools = tools;
@@ -95,7 +97,9 @@ final class SealedLog {
     contents.tables().forEach(table -> phases.put(table.ref(), Phase.WAITING));
     tools.directory().sealed(dead, contents.tables());
     List<BucketLoad> logged = contents.tables().stream().flatMap(TableRecovery::costs).toList();
-    this.successors = tools.directory().placement().deal(dead, contents.progress().load(), logged);
+    Placement placement = tools.directory().placement();
+    long load = contents.progress().load();
+    this.successors = takers.thenApply(ready -> placement.deal(dead, load, logged, ready));
   }
 
   long end() {
@@ -373,6 +377,7 @@ final class SealedLog {
     List<Integer> indexes = IntStream.range(0, left.size()).boxed().toList();
     return Futures.done()
         .thenCompose(_ -> tools.ids().extend(left.stream().map(table::ids).toList()))
+        .thenCombine(successors, (ids, _) -> ids)
         .thenCompose(
             ids ->
                 Futures.map(
@@ -393,7 +398,7 @@ final class SealedLog {
       TableRecovery table, Read read, IdSnapshot ids, StreamTable head) {
     Directory directory = tools.directory();
     Member next =
-        Optional.ofNullable(successors.get(new BucketLoad.Key(read.table(), read.bucket())))
+        Optional.ofNullable(successors.join().get(new BucketLoad.Key(read.table(), read.bucket())))
             .filter(tools.health()::seemsWell)
             .orElseGet(() -> directory.place(read, head));
     List<Tail> tails =

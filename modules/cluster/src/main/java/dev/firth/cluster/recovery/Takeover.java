@@ -134,8 +134,7 @@ final class Takeover {
   }
 
   private void freezeIfDead(ReadAhead log) {
-    Progress progress = record().value().progress();
-    log.read(progress);
+    log.read(watch.progress());
     if (tools.health().dead(watch) && !record().equals(swapping)) {
       startMs = context.loop().nowMs();
       cause = watch.died() ? "it had ended or rejoined" : "its heartbeats stopped";
@@ -149,11 +148,12 @@ final class Takeover {
     sealedBy = record().value().progress();
     // An heir that lost the race for the freeze would need a second trip to learn of it.
     others.report(true);
+    var takers = tools.directory().placement().takersFrom(watch.member());
     Futures.on(
         log.seal(record().value().progress()),
         contents -> {
           if (state instanceof Frozen(ReadAhead current) && current == log) {
-            state = new Sealed(new SealedLog(tools, others, log, contents, startMs, cause));
+            state = new Sealed(new SealedLog(tools, others, log, contents, takers, startMs, cause));
             others.sealedHere(contents.end());
             advance();
           }

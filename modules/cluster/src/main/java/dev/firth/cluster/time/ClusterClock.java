@@ -44,7 +44,7 @@ public final class ClusterClock {
             .thenComparingLong(Setting::afterMs)
             .thenComparing(Setting::origin);
 
-    long offsetAt(long baseMs) {
+    public long offsetAt(long baseMs) {
       if (baseMs < fromMs) {
         return beforeMs;
       }

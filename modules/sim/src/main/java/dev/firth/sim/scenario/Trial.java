@@ -14,6 +14,7 @@ import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Api;
 import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Request;
 import dev.firth.sim.world.World;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
@@ -46,6 +47,7 @@ final class Trial {
   private static final Set<Step> TAKEOVER = Set.of(Step.FREEZE, Step.SEAL, Step.CLAIM, Step.RETIRE);
 
   final World world;
+  final List<String> urls;
 
   private final Plan plan;
   private final Datacenter datacenter;
@@ -57,6 +59,8 @@ final class Trial {
   private final List<Bucket> buckets = new ArrayList<>();
   private final Map<TableName, List<Bucket>> tables = new HashMap<>();
   private final @Nullable PrintStream timeline;
+  private final Map<String, String> lastCommitters = new HashMap<>();
+  private String lastHeir = "";
   private long floodFromMs;
   private long floodToMs;
 
@@ -75,7 +79,9 @@ final class Trial {
     depositions = new Depositions(world);
     rig.store().observe(depositions);
     Commits.watch(rig.store(), this::committed);
-    List<String> urls = IntStream.range(0, site.nodes()).mapToObj(n -> "http://n" + n).toList();
+    rig.store().observe((cause, key, _, _) -> noteRole(cause, key));
+
+    urls = IntStream.range(0, site.nodes()).mapToObj(n -> "http://n" + n).toList();
     urls.forEach(url -> world.after(world.between(0, 2_000), () -> rig.start(url)));
     robots = new Robots(world, datacenter, plan.workload(), urls);
     gateways = new Gateways(world, datacenter, urls);
@@ -194,6 +200,20 @@ final class Trial {
     return healthyOrOther(String.valueOf(map.join().committer()));
   }
 
+  Host anyOwnerOf(Workload.Table table) {
+    return ownerOf(world.pick(tables.get(Admin.name(table.name()))));
+  }
+
+  /** The node that last swapped a table's head. Unlike {@link #committerOf}, it takes no time. */
+  Host lastCommitterOf(Workload.Table table) {
+    return healthyOrOther(lastCommitters.getOrDefault(table.name(), ""));
+  }
+
+  /** The node that last took a step of a takeover. */
+  Host lastHeir() {
+    return healthyOrOther(lastHeir);
+  }
+
   /** Any running node that no fault has struck. */
   Host healthyNode() {
     return world.pick(healthyNodes());
@@ -228,6 +248,17 @@ final class Trial {
 
   List<Host> healthyNodes() {
     return rig.running().stream().filter(host -> !depositions.wasStruck(host)).toList();
+  }
+
+  private void noteRole(Request cause, String key) {
+    if (cause.from() instanceof Host from) {
+      Step step = Step.of(cause);
+      if (step == Step.HEAD) {
+        lastCommitters.put(key.substring(key.lastIndexOf('/') + 1), from.name());
+      } else if (TAKEOVER.contains(step)) {
+        lastHeir = from.name();
+      }
+    }
   }
 
   private Host healthyOrOther(String name) {

@@ -49,6 +49,15 @@ final class Troubles {
         .cutFromStore(request -> request.from() == host, false, ms);
   }
 
+  /** Clients and the store still reach it. */
+  static void cutFromPeers(Trial trial, Host host, long ms) {
+    Faults faults = trial.strike(host, "is cut from its peers");
+    for (String other : trial.urls) {
+      faults.cut(host.name(), other, ms);
+      faults.cut(other, host.name(), ms);
+    }
+  }
+
   /** Its segments take about a second longer, as on a slow link. Its heartbeats do not. */
   static void slowLog(Trial trial, Host host, long ms) {
     trial

@@ -50,6 +50,10 @@ final class Committers {
   private long refreshMs = Long.MIN_VALUE;
   private List<Long> stalledAt = List.of();
   private long stalledSinceMs;
+
+  /** Whether the last offer of flushes ended without a commit, so that they will come again. */
+  private boolean givenBack;
+
   private long excusedUntilMs = Long.MIN_VALUE;
 
   Committers(Context context, Calls calls, TableName table) {
@@ -171,7 +175,7 @@ final class Committers {
 
   /** Starts a delivery, and keeps it going until it has an outcome. */
   void start(Delivery delivery) {
-    if (deliveries.stream().noneMatch(Delivery::hasFlushes)) {
+    if (!givenBack && deliveries.stream().noneMatch(Delivery::hasFlushes)) {
       stalledSinceMs = loop.nowMs();
     }
     // A full cache may drop the head meanwhile.
@@ -185,6 +189,7 @@ final class Committers {
             .outcome()
             .whenComplete(
                 (_, _) -> {
+                  givenBack = delivery.hasFlushes() ? delivery.isOpenIn(head()) : givenBack;
                   if (deliveries.remove(delivery) && deliveries.isEmpty()) {
                     timer.cancel();
                   }

@@ -1,0 +1,83 @@
+package dev.firth.sim.scenario;
+
+import dev.firth.sim.cost.Hardware;
+import dev.firth.sim.cost.StoreServers.Size;
+import dev.firth.sim.scenario.Plan.Site;
+import dev.firth.sim.world.Host;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The scenarios in which several nodes fail, together or in turn, while gateways write. */
+final class Chains {
+  private static final int FAULTS = 8;
+  private static final long FAULT_MS = 20_000;
+
+  private enum Fault {
+    KILL,
+    PAUSE,
+    CUT_FROM_STORE,
+    CUT_FROM_PEERS
+  }
+
+  private enum Victim {
+    OWNER,
+    HEIR,
+    COMMITTER
+  }
+
+  private Chains() {}
+
+  /** The seed draws each fault, its victim, and the 1 to 5 s until the next. */
+  static Plan drawn() {
+    List<Workload.Table> tables =
+        Stream.of(4, 64, 1_024).map(n -> new Workload.Table("t" + n, n, 0.3, 800, 1)).toList();
+    List<Workload.Relay> relays =
+        tables.stream().map(table -> new Workload.Relay(table.name(), 15, 42_000, 211)).toList();
+    return new Plan(
+        new Site(16, _ -> Hardware.small(1), 1, Size.spread(64), 1, 9_000),
+        new Workload(256, 16, tables, false, relays),
+        Limits.PROMISES,
+        trial -> {
+          for (int i = 0; i < FAULTS; i++) {
+            trial.run(trial.world.between(1_000, 5_000));
+            strike(trial, trial.world.pick(tables));
+          }
+          trial.run(FAULT_MS / 2);
+        });
+  }
+
+  static Plan tenthKilled() {
+    return new Plan(
+        new Site(
+            70,
+            world -> new Hardware(0.6, world.random().nextDouble(0.5, 1), 300, true, true),
+            1,
+            Size.spread(64),
+            1,
+            15_000),
+        Workload.gateways(8, 4),
+        Limits.PROMISES,
+        trial -> {
+          trial.run(trial.world.between(1_000, 3_000));
+          for (int i = 0; i < 7; i++) {
+            Troubles.kill(trial, trial.healthyOwner());
+          }
+          trial.run(12_000);
+        });
+  }
+
+  private static void strike(Trial trial, Workload.Table table) {
+    Host host =
+        switch (trial.world.oneOf(Victim.values())) {
+          case OWNER -> trial.anyOwnerOf(table);
+          case HEIR -> trial.lastHeir();
+          case COMMITTER -> trial.lastCommitterOf(table);
+        };
+    switch (trial.world.oneOf(Fault.values())) {
+      case KILL -> Troubles.kill(trial, host, FAULT_MS);
+      case PAUSE -> Troubles.pause(trial, host, FAULT_MS);
+      case CUT_FROM_STORE -> Troubles.cutFromStore(trial, host, FAULT_MS);
+      case CUT_FROM_PEERS -> Troubles.cutFromPeers(trial, host, FAULT_MS);
+    }
+  }
+}
