@@ -574,6 +574,23 @@ class ReplayTest {
   }
 
   @Test
+  void rowsBesideADeletedOneComeOnceThoughTheyWereMergedUnderALaterSchema() throws IOException {
+    Engine engine = new Engine(node, "firth.buckets", "1");
+    engine.deletePosition(node.firstFile(write(5, () -> 2, 0)), 2);
+    node.loop.advance(HOUR_MS / 2);
+    engine.table().updateSchema().addColumn("later", Types.LongType.get()).commit();
+    for (int i = 0; i < 12; i++) {
+      write(2, () -> 1 + next % 2, 0);
+    }
+    node.loop.advance(HOUR_MS);
+    assertThat(node.liveFiles()).isOne();
+
+    erase(1);
+
+    assertGivesAllButTheErased(follower(16 << 20));
+  }
+
+  @Test
   void onlyTheLatestOfVeryManyRemovedFilesAreKept() {
     Engine engine = new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
     for (int i = 0; i < 260; i++) {

@@ -14,6 +14,7 @@ import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.MemoryUse;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -111,25 +112,37 @@ final class WindowDecoder {
             _ ->
                 room.get() < 0
                     ? completedFuture(Optional.empty())
-                    : loop.serve(() -> Optional.of(runs(bucket, picks, times))));
+                    : loop.serve(() -> Optional.of(runs(bucket, from, picks, times))));
   }
 
-  private static List<LoggedRows> runs(int bucket, List<Pick> picks, LogTimes otherwise) {
+  private static List<LoggedRows> runs(
+      int bucket, long from, List<Pick> picks, LogTimes otherwise) {
     LogTimes times =
         LogTimes.union(picks.stream().map(pick -> pick.times).toList()).orElse(otherwise);
     Map<Integer, List<OffsetRows>> bySchema = new TreeMap<>();
     picks.forEach(p -> bySchema.computeIfAbsent(p.schemaId, _ -> new ArrayList<>()).add(p.rows));
     List<LoggedRows> runs = new ArrayList<>();
+    // A copy for followers may repeat rows that other files have, under any schema.
+    BitSet taken = new BitSet();
     bySchema.forEach(
         (schemaId, parts) -> {
-          // A copy for followers may repeat rows that the root's own files have.
           OffsetRows sorted = OffsetRows.union(parts);
-          for (int row = 0; row < sorted.count(); row += runs.getLast().rowCount()) {
+          int row = 0;
+          while (row < sorted.count()) {
             long offset = sorted.offset(row);
-            int count = (int) Math.min(sorted.consecutive(row), times.sameUntil(offset) - offset);
+            int at = Math.toIntExact(offset - from);
+            int nextTaken = taken.nextSetBit(at);
+            if (nextTaken == at) {
+              row++;
+              continue;
+            }
+            long end = Math.min(times.sameUntil(offset), offset + sorted.consecutive(row));
+            int count = (int) ((nextTaken < 0 ? end : Math.min(end, from + nextTaken)) - offset);
             runs.add(
                 new LoggedRows(bucket, offset, count, schemaId, sorted.slice(row, count, offset))
                     .loggedAt(times.timeMs(offset)));
+            taken.set(at, at + count);
+            row += count;
           }
         });
     runs.sort(Comparator.comparingLong(LoggedRows::offset));
