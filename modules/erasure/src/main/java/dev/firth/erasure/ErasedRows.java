@@ -3,6 +3,7 @@ package dev.firth.erasure;
 import dev.firth.compaction.ObstacleException;
 import dev.firth.rows.StreamLayout;
 import dev.firth.rows.WriteRules;
+import dev.firth.runtime.Batched;
 import dev.firth.store.Storage;
 import dev.firth.tables.Conditions;
 import dev.firth.tables.TableFiles.LiveFile;
@@ -51,10 +52,8 @@ final class ErasedRows {
   private final Schema columns;
   private final InclusiveMetricsEvaluator bounds;
 
-  /** The column with the originals of rescued rows, if the table has it. */
-  private final Types.@Nullable NestedField originals;
-
-  private final RescuedText rescued;
+  /** The table's columns of rescued rows and fields, and which of their values may match. */
+  private final Map<Types.NestedField, Predicate<@Nullable Object>> rescued = new LinkedHashMap<>();
 
   ErasedRows(Definition table, List<Conditions.Term> terms, Erasure.Cut cut) {
     this.table = table;
@@ -89,8 +88,13 @@ final class ErasedRows {
         term ->
             tests.computeIfAbsent(term.fieldId(), id -> conditions.matcher(columns.findField(id))));
     this.bounds = new InclusiveMetricsEvaluator(columns, conditions.filter());
-    this.originals = table.schema().findField(WriteRules.BAD_ROW_COLUMN);
-    this.rescued = new RescuedText(columns, terms);
+    RescuedText text = new RescuedText(columns, table.schemas().values(), terms);
+    if (table.schema().findField(WriteRules.BAD_ROW_COLUMN) instanceof Types.NestedField rows) {
+      rescued.put(rows, text::mayMatch);
+    }
+    if (table.schema().findField(WriteRules.RESCUED_COLUMN) instanceof Types.NestedField fields) {
+      rescued.put(fields, text::mayHaveField);
+    }
   }
 
   /**
@@ -104,11 +108,11 @@ final class ErasedRows {
         && storage.key(uri).isPresent()) {
       return true;
     }
-    if (originals != null
-        && new InclusiveMetricsEvaluator(
-                new Schema(originals), Expressions.notNull(originals.name()))
-            .eval(live.file())) {
-      return true;
+    for (Types.NestedField column : rescued.keySet()) {
+      if (new InclusiveMetricsEvaluator(new Schema(column), Expressions.notNull(column.name()))
+          .eval(live.file())) {
+        return true;
+      }
     }
     Entry entry = new Entry(0, live.sequence(), live.sequence(), live.file());
     return bounds.eval(
@@ -139,22 +143,26 @@ final class ErasedRows {
   boolean mayDoubt(Map<Integer, Object> constants) {
     Map<Integer, Object> read = new HashMap<>(constants);
     read.values().removeIf(RescuedText::isPlaceholder);
-    return originals != null && mayHave(read);
+    return !rescued.isEmpty() && mayHave(read);
   }
 
   /** The rescued rows that meet the condition, or may do so by a value that could not be read. */
   CompletableFuture<BitSet> doubtfulIn(ParquetObject file, long sequence) {
     BitSet found = new BitSet();
-    if (originals == null) {
+    if (rescued.isEmpty()) {
       return CompletableFuture.completedFuture(found);
     }
     CompletableFuture<BitSet> doubtful =
-        file.scan(
-                new Schema(originals),
-                mapping,
-                originals.fieldId(),
-                file.positions(),
-                (text, position) -> found.set(position, rescued.mayMatch(text)))
+        Batched.each(
+                rescued.entrySet(),
+                1,
+                column ->
+                    file.scan(
+                        new Schema(column.getKey()),
+                        mapping,
+                        column.getKey().fieldId(),
+                        file.positions(),
+                        (text, at) -> found.set(at, found.get(at) || column.getValue().test(text))))
             .thenApply(_ -> found);
     for (var test : tests.entrySet()) {
       BiPredicate<@Nullable Object, Integer> passes =

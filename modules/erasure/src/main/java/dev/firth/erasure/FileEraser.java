@@ -203,7 +203,7 @@ final class FileEraser {
     long count = doubtful.stream().filter(row -> !erased.get(row) && !deleted.get(row)).count();
     if (count > 0) {
       throw new ObstacleException(
-          "%s has %d rescued row(s) that may match by a value that could not be read. Look at their _bad_row, and delete them, as with an erasure of '_bad_reason is not null'"
+          "%s has %d rescued row(s) that may match by a value that could not be read. Look at their _bad_row or _rescued, and delete them. An erasure of '_bad_reason is not null' takes all bad rows"
               .formatted(data.location(), count));
     }
   }

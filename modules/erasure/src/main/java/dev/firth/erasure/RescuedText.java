@@ -2,9 +2,13 @@ package dev.firth.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.firth.runtime.Json;
 import dev.firth.tables.Conditions;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -13,7 +17,7 @@ import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.types.Type.TypeID;
 import org.jspecify.annotations.Nullable;
 
-/** Tells whether the original of a rescued row may meet a condition that its columns do not. */
+/** Tells whether what was rescued of a row may meet a condition that its columns do not. */
 final class RescuedText {
   /** Values of these types, in these characters, are spelled alike in every format of text. */
   private static final Set<TypeID> SPELLED = Set.of(TypeID.STRING, TypeID.INTEGER, TypeID.LONG);
@@ -22,16 +26,44 @@ final class RescuedText {
   private static final Pattern BINARY = Pattern.compile("[\\p{Cntrl}&&\\S]|\\uFFFD");
 
   private final List<Pattern> values;
+  private final List<Field> fields;
 
-  RescuedText(Schema columns, List<Conditions.Term> terms) {
-    values =
+  /** How a term's field looks among rescued ones, under any name that its column has had. */
+  private record Field(List<String> keys, List<Pattern> values) {
+    boolean isIn(String json) {
+      String lower = json.toLowerCase(Locale.ROOT);
+      return keys.stream().anyMatch(lower::contains) && hasAll(json, values);
+    }
+  }
+
+  RescuedText(Schema columns, Collection<Schema> schemas, List<Conditions.Term> terms) {
+    values = spellings(columns, terms);
+    fields =
         terms.stream()
-            .filter(term -> term.operation() == Expression.Operation.EQ)
-            .filter(term -> SPELLED.contains(columns.findType(term.fieldId()).typeId()))
-            .map(Conditions.Term::value)
-            .filter(UNESCAPED.asMatchPredicate())
-            .map(value -> Pattern.compile("(?<!\\d)" + Pattern.quote(value) + "(?!\\d)"))
+            .filter(term -> term.operation() != Expression.Operation.IS_NULL)
+            .map(term -> new Field(keys(schemas, term), spellings(columns, List.of(term))))
             .toList();
+  }
+
+  /** Without the opening quote, since a key is a whole path. */
+  private static List<String> keys(Collection<Schema> schemas, Conditions.Term term) {
+    return schemas.stream()
+        .map(schema -> schema.findField(term.fieldId()))
+        .filter(Objects::nonNull)
+        .map(field -> new String(Json.write(field.name()), UTF_8).substring(1) + ":")
+        .map(key -> key.toLowerCase(Locale.ROOT))
+        .distinct()
+        .toList();
+  }
+
+  private static List<Pattern> spellings(Schema columns, List<Conditions.Term> terms) {
+    return terms.stream()
+        .filter(term -> term.operation() == Expression.Operation.EQ)
+        .filter(term -> SPELLED.contains(columns.findType(term.fieldId()).typeId()))
+        .map(Conditions.Term::value)
+        .filter(UNESCAPED.asMatchPredicate())
+        .map(value -> Pattern.compile("(?<!\\d)" + Pattern.quote(value) + "(?!\\d)"))
+        .toList();
   }
 
   /** False for a row that was not rescued, or whose text lacks a value that the condition names. */
@@ -43,7 +75,16 @@ final class RescuedText {
         original instanceof ByteBuffer bytes
             ? UTF_8.decode(bytes.duplicate())
             : original.toString();
-    return BINARY.matcher(text).find() || values.stream().allMatch(one -> one.matcher(text).find());
+    return BINARY.matcher(text).find() || hasAll(text, values);
+  }
+
+  /** Whether a row's unknown fields have a value for a column that the table got later. */
+  boolean mayHaveField(@Nullable Object rescued) {
+    return rescued != null && fields.stream().anyMatch(field -> field.isIn(rescued.toString()));
+  }
+
+  private static boolean hasAll(CharSequence text, List<Pattern> values) {
+    return values.stream().allMatch(one -> one.matcher(text).find());
   }
 
   /** Whether a rescue stores this in the place of a value that it could not read. */

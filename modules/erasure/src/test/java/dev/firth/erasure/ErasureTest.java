@@ -94,6 +94,25 @@ class ErasureTest {
     assertThat(engine.numbers()).containsExactly(1);
   }
 
+  @Test
+  void soIsARowWhoseFieldWasRescuedBeforeItsColumnCame() throws IOException {
+    Engine engine = new Engine(node, "firth.unknown-fields", "rescue");
+    node.write(OneNode.SELF, "{'n': 0, 'robot': 1, 'mail': '" + SECRET + "'}");
+    node.write(
+        OneNode.SELF, "{'n': 1, 'robot': 1, 'mail': 'other'}\n{'n': 2, 'robot': 1, 'fps': 3}");
+    engine.table().updateSchema().addColumn("mail", Types.StringType.get()).commit();
+    engine.table().updateSchema().renameColumn("mail", "email").commit();
+
+    call("PUT", "e", "{'where': ['robot=1', 'email=" + SECRET + "']}");
+    node.loop.advance(5 * GRACE_MS);
+    assertThat(call("GET", "e", "").path("obstacles").toString()).contains("1 rescued row");
+
+    call("PUT", "looked", "{'where': ['n=0']}");
+    awaitState("e", "erased");
+    assertThat(holders(engine)).isEmpty();
+    assertThat(engine.numbers()).containsExactly(1, 2);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aDamagedEarlierVersionLeavesNoRowBehind(boolean lost) throws IOException {
