@@ -46,6 +46,7 @@ paths:
                   buckets: { type: integer }
                   key_field_id: { type: integer, description: "0 if the table has no key. Writes then go to bucket 0." }
                   inferred_columns: { type: boolean, description: Whether an import chose the types from a sample }
+                  inferred_ids: { type: array, items: { type: integer }, description: 'If it did so only for the columns that it added, their field IDs' }
                   untyped_columns: { type: array, items: { type: integer }, description: The field IDs of columns that are strings only because an import found them empty }
                   knows_former: { type: boolean, description: "True if the `former` table was dropped, and false if a restore has removed it" }
                   schema_id: { type: integer }

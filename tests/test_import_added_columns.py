@@ -78,6 +78,38 @@ def test_what_adds_no_column(cluster: DevCluster, table: str, tmp_path: Path) ->
     assert cluster.catalog().load_table(table).schema().column_names == ["n", "east"]
 
 
+def test_an_added_column_changes_no_later_value(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    def load(command: str, text: str) -> str:
+        file = tmp_path / f"{len(list(tmp_path.iterdir()))}.txt"
+        file.write_text(text)
+        done = cluster.firth(command, table, str(file), check=False)
+        return done.stderr if done.returncode else ""
+
+    cluster.firth("table", "create", table, "n long, km double", "--key=n", ADD)
+    assert not load("import", "n,code,at\n1,12,2027-01-05 10:00:00\n")
+
+    for command in "import", "write":
+        assert "firth.inferred-columns" in load(command, "n,code\n2,0012\n")
+        assert "would be changed" in load(command, '{"n": 3, "at": "2027-01-05T10:00:00+02:00"}')
+    assert not load("import", "n,km\n4,0.12345678901234567890123\n"), "its type was chosen"
+
+
+def test_an_empty_column_does_not_fix_the_type_of_a_streamed_field(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    cluster.firth("table", "create", table, "n long", "--key=n", ADD)
+    (tmp_path / "a.csv").write_text("n,lidar\n1,\n")
+
+    assert "--skip-column" in cluster.firth("import", table, str(tmp_path), check=False).stderr
+
+    path, row = f"/api/tables/{table}/writes", {"n": 2, "lidar": 7.5}
+    assert cluster.request("POST", path, row, {"Idempotency-Key": "robot:1"})[0] == 200
+    cluster.firth("import", table, str(tmp_path))
+    assert types(cluster, table, "lidar") == ["double"]
+
+
 def test_racing_jobs_each_get_their_column(cluster: DevCluster, table: str, tmp_path: Path) -> None:
     cluster.firth("table", "create", table, "n long", "--key=n", ADD)
     files = [tmp_path / f"{name}.csv" for name in "ab"]

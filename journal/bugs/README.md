@@ -206,6 +206,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 
 ## Compaction, garbage and erasure
 
+- [An erasure passed over rescued fields](erasure-passed-over-rescued-fields.md)
 - [One table's collector deleted files that another had added](borrowed-files-deleted.md)
 - [A step of a node's clock cut the grace period short](clock-step-cut-grace.md)
 - [An erasure left a partition's value on the store](erase-left-partition-values.md)
@@ -345,6 +346,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 
 ## Imports
 
+- [Columns that an import added lacked the guards of inferred ones](added-columns-lacked-the-guards.md)
 - [A second import changed values that the first would have refused](append-changes-inferred-values.md)
 - [`-007` and `12E3` were inferred as numbers](codes-inferred-as-numbers.md)
 - [An import's copies swamp a slow store](copies-swamp-a-slow-store.md)
@@ -563,6 +565,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 
 ## Followers and Kafka
 
+- [After an erasure, a follower got rows twice](follower-got-rows-twice-across-schemas.md)
 - [librdkafka can take a minute to commit to a new coordinator](librdkafka-circles-after-a-failover.md)
 - [librdkafka renumbered records that were logged](librdkafka-renumbered-logged-records.md)
 - [A late commit turned a group's offset back](late-commit-turned-an-offset-back.md)

@@ -7,3 +7,5 @@
 **Fix.** A pattern with a slash is also matched against the whole path, unless it ends above the given folder. A note counts the files that patterns left out. Apart from `README`, a document's name must be in capitals, and the same name in small letters stops the command. A file whose own name `--include` matches is data.
 
 **Test:** `SideFilesTest`.
+
+**Later.** `--include 'data/**/*.csv'` left out `data/a.csv`, and `--exclude` let it in. In Java's globs, unlike a shell's or git's, `/**/` needs a folder. It now stands for none too, except within braces, which Java cannot nest.

@@ -118,6 +118,7 @@ final class TextOptions {
         quoting,
         ignoreFolderColumns,
         false,
+        List.of(),
         skipLines,
         List.copyOf(skipColumns),
         ignoreCase,

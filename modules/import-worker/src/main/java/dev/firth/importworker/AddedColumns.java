@@ -98,7 +98,16 @@ final class AddedColumns {
     }
     List<String> untyped =
         Member.of(extra).stream().filter(Member::isUntyped).map(Member::path).toList();
-    if (!untyped.isEmpty()) {
+    if (readers.guessesTypes(files)) {
+      table.noteNewColumnsAsInferred();
+    }
+    if (!untyped.isEmpty() && table.takesStreams()) {
+      // As a string, it would refuse the senders that later have numbers for it.
+      throw refusal(
+          ErrorCode.INVALID,
+          "'%s' has no value to tell its type, which a table with streams cannot change later"
+              .formatted(untyped.getFirst()));
+    } else if (!untyped.isEmpty()) {
       String before = table.metadata().property(ImportTables.UNTYPED_PROPERTY, "");
       String more = UntypedColumns.propertyOf(table.schema(), untyped, List.of());
       table.set(ImportTables.UNTYPED_PROPERTY, before.isEmpty() ? more : before + "," + more);

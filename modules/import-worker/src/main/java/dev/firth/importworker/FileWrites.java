@@ -255,9 +255,11 @@ public final class FileWrites {
   }
 
   private ReadOptions forTable(ReadOptions given) {
-    boolean inferred = layout.description().path("inferred_columns").asBoolean();
-    String nanos = layout.description().path("rules").path(WriteRules.NANOS).asText();
-    return (inferred ? given.forInferredColumns() : given).underNanosProperty(nanos);
+    JsonNode described = layout.description();
+    return given
+        .with("inferred", described.path("inferred_columns").asBoolean())
+        .with("inferred_ids", described.get("inferred_ids"))
+        .underNanosProperty(described.path("rules").path(WriteRules.NANOS).asText());
   }
 
   private interface Reading {

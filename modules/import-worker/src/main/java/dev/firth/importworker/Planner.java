@@ -272,11 +272,7 @@ public final class Planner {
     }
     Target target = target(job, existing, files, count, readers);
     readers.unusedSkips().forEach(notes);
-    boolean inferred =
-        existing.isPresent()
-            ? properties.path(ImportTables.INFERRED_PROPERTY).asBoolean()
-            : target.infers();
-    ReadOptions read = inferred ? given.forInferredColumns() : given;
+    ReadOptions read = given.underInferredProperty(target.inferred());
     JobOptions options =
         new JobOptions(
             JobOptions.FORMAT,
@@ -316,7 +312,10 @@ public final class Planner {
     }
   }
 
-  private record Target(ImportPlan plan, Units units, boolean infers) {}
+  /**
+   * With the value of {@link ImportTables#INFERRED_PROPERTY} that the job's rows are read under.
+   */
+  private record Target(ImportPlan plan, Units units, String inferred) {}
 
   private Target target(
       Job job, Optional<Schema> existing, List<InputFile> files, int parts, Readers readers)
@@ -329,7 +328,7 @@ public final class Planner {
       return new Target(
           job.load().state(into, table.takesStreams()),
           Units.of(existing.get(), files, readers),
-          false);
+          table.metadata().path("properties").path(ImportTables.INFERRED_PROPERTY).asText());
     }
     Inference.Columns columns =
         job.schema() == null
@@ -364,7 +363,7 @@ public final class Planner {
             .withPartitionSpec(PartitionSpecParser.toJson(spec))
             .withProperties(properties),
         units,
-        inferred);
+        String.valueOf(inferred));
   }
 
   private Schema schemaOf(Job job) {

@@ -87,7 +87,7 @@ record Readers(
 
   private RowFeed screened(RowFeed feed, FileColumns columns) {
     feed.checkWith(columns);
-    feed.screenWith(Lossless.screen(options.inferred()));
+    feed.screenWith(Lossless.screen(options));
     return feed;
   }
 

@@ -8,6 +8,7 @@ import dev.firth.client.FirthClient;
 import dev.firth.importworker.input.ObjectStores;
 import dev.firth.importworker.schema.Member;
 import dev.firth.runtime.Json;
+import dev.firth.tables.ImportTables;
 import dev.firth.wire.TableName;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +19,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFile;
@@ -144,6 +148,24 @@ final class TableChange {
         new BaseTable(new StaticTableOperations(changed, io, null), table.name()).updateSchema();
     change.accept(update);
     changed = changed.updateSchema(update.apply());
+  }
+
+  /** Notes that the new columns' types are guesses, so that later values are not bent to fit. */
+  void noteNewColumnsAsInferred() {
+    String before = base.property(ImportTables.INFERRED_PROPERTY, "");
+    if (!Boolean.parseBoolean(before) && changed.lastColumnId() > base.lastColumnId()) {
+      Stream<Integer> added =
+          IntStream.rangeClosed(base.lastColumnId() + 1, changed.lastColumnId()).boxed();
+      set(
+          ImportTables.INFERRED_PROPERTY,
+          Stream.concat(ImportTables.fieldIds(before).stream(), added)
+              .map(String::valueOf)
+              .collect(Collectors.joining(",")));
+    }
+  }
+
+  boolean takesStreams() {
+    return table.takesStreams();
   }
 
   /** Null removes the property. */

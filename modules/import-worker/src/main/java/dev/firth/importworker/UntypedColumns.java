@@ -78,6 +78,9 @@ final class UntypedColumns {
     if (after.equals(before)) {
       return false;
     }
+    if (readers.guessesTypes(files)) {
+      table.noteNewColumnsAsInferred();
+    }
     table.set(UNTYPED_PROPERTY, after.isEmpty() ? null : after);
     try {
       table.commitIfSameRows();

@@ -83,6 +83,22 @@ class SideFilesTest {
   }
 
   @Test
+  void twoStarsAlsoStandForNoFolder() throws IOException {
+    write("data/a.csv", "n\n1\n");
+    write("data/old/b.csv", "n\n2\n");
+    write("metadata/c.csv", "n\n3\n");
+
+    assertThat(including("data/**/*.csv")).hasSize(2);
+    assertThat(including("{data/**/b.csv,c.csv}")).hasSize(2);
+    assertThatThrownBy(() -> including("a[")).hasMessageStartingWith("'a[' is not a valid pattern");
+  }
+
+  private List<InputFile> including(String pattern) throws IOException {
+    FolderRules rules = new FolderRules(null, false, List.of(pattern), List.of());
+    return inputs.find(List.of(folder.toString()), rules, _ -> {});
+  }
+
+  @Test
   void dataWithADocumentsNameIsNotLeftOut() throws IOException {
     write("sales.MD", "n\n1\n");
     write("trips.md", "n\n2\n");

@@ -33,7 +33,10 @@ public interface ImportTables {
   /** The property that names the import which created a table. */
   String CREATED_BY_PROPERTY = "firth.created-by-import";
 
-  /** A table has this property, as "true", if an import inferred its columns. */
+  /**
+   * A table has this property, as "true", if an import inferred all its columns. Otherwise it lists
+   * the field IDs of those that imports have added.
+   */
   String INFERRED_PROPERTY = "firth.inferred-columns";
 
   /** Lists the field IDs of the columns that are strings only because they were empty. */
@@ -41,7 +44,11 @@ public interface ImportTables {
 
   /** An ID with a question mark is left out, since an import has brought text for that column. */
   static List<Integer> untypedColumns(Map<String, String> properties) {
-    return Stream.of(properties.getOrDefault(UNTYPED_PROPERTY, "").split(","))
+    return fieldIds(properties.getOrDefault(UNTYPED_PROPERTY, ""));
+  }
+
+  static List<Integer> fieldIds(String property) {
+    return Stream.of(property.split(","))
         .map(String::strip)
         .filter(id -> id.matches("\\d{1,9}"))
         .map(Integer::valueOf)

@@ -16,7 +16,7 @@ import java.util.List;
  * @param firstBuckets how many buckets it had before any doubling
  * @param doubling whether its buckets are being closed, to be doubled
  * @param dropping whether that doubling ends in a drop
- * @param inferredColumns whether an import chose its columns' types from a sample
+ * @param inferredColumns the property that says which types an import chose from a sample
  * @param untypedColumns the field IDs of those that are strings only because they were empty
  * @param minOwners the fewest nodes that it is to be spread over, if there are so many
  * @param starts for each bucket, the offset at which it began. Empty while all began at 0.
@@ -29,7 +29,7 @@ public record StreamTable(
     int firstBuckets,
     boolean doubling,
     boolean dropping,
-    boolean inferredColumns,
+    String inferredColumns,
     List<Integer> untypedColumns,
     int minOwners,
     List<Long> starts) {
@@ -45,7 +45,7 @@ public record StreamTable(
         layout.buckets(),
         false,
         false,
-        false,
+        "",
         List.of(),
         1,
         List.of());
@@ -61,7 +61,7 @@ public record StreamTable(
         progress.buckets() >> progress.doublings(),
         progress.doubling(),
         progress.dropping(),
-        Boolean.parseBoolean(table.properties().get(ImportTables.INFERRED_PROPERTY)),
+        table.properties().getOrDefault(ImportTables.INFERRED_PROPERTY, ""),
         ImportTables.untypedColumns(table.properties()),
         StreamRules.minOwners(table.properties()),
         progress.starts().isEmpty() && progress.origin() > 0

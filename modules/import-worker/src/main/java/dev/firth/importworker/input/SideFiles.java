@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 
 /** Keeps out the files that lie beside data: those that the user names, and well-known ones. */
 final class SideFiles {
@@ -42,9 +43,15 @@ final class SideFiles {
   private record Glob(PathMatcher matcher, boolean isPath) {
     static Glob of(String pattern) {
       String inner = pattern.replaceAll("^(\\./|/|\\*\\*/|s3://)|/$", "");
-      return new Glob(
-          FileSystems.getDefault().getPathMatcher("glob:{,**/}" + inner + "{,/**}"),
-          inner.contains("/"));
+      // Java's ** between slashes needs a folder, and its braces cannot be nested.
+      String glob = "{,**/}" + inner.replaceAll("/\\*\\*/(?![^{]*})", "/{,**/}") + "{,/**}";
+      try {
+        return new Glob(
+            FileSystems.getDefault().getPathMatcher("glob:" + glob), inner.contains("/"));
+      } catch (PatternSyntaxException e) {
+        throw new IllegalArgumentException(
+            "'%s' is not a valid pattern. Put \\ before a [ or { of a name".formatted(pattern), e);
+      }
     }
 
     boolean matches(String uri, String name) {

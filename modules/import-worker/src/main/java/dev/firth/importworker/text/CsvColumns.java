@@ -29,7 +29,7 @@ final class CsvColumns {
   private final CsvRows rows;
   private final CsvBatch batch;
   private final byte @Nullable [] nullText;
-  private final boolean inferred;
+  private final ReadOptions options;
   private final ColumnBatch out;
 
   /** By position: the last short cell that meant null, such as NA, as its bytes and its length. */
@@ -42,7 +42,7 @@ final class CsvColumns {
     this.rows = rows;
     this.batch = batch;
     this.nullText = options.nullText() == null ? null : options.nullText().getBytes(UTF_8);
-    this.inferred = options.inferred();
+    this.options = options;
     this.nullWords = new long[columns.length];
     this.out = new ColumnBatch(feed.row());
   }
@@ -163,7 +163,7 @@ final class CsvColumns {
   }
 
   private int addOthers(int position, Field field, Bytes values, byte[] present) {
-    WordValues words = WordValues.of(field, rows.mark(), inferred);
+    WordValues words = WordValues.of(field, rows.mark(), options.isInferred(field));
     int nulls = 0;
     values.extend(batch.records() * Math.min(field.width, 2 * Long.BYTES));
     int at = 0;

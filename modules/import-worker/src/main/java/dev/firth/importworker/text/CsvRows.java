@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOException> {
   private final Field row;
-  private final boolean inferred;
+  private final ReadOptions options;
   private final @Nullable Field[] columns;
   private final BitSet skipped;
 
@@ -99,7 +99,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
       ReadOptions options,
       CsvSyntax syntax) {
     this.row = row;
-    this.inferred = options.inferred();
+    this.options = options;
     this.columns = layout.columns();
     this.skipped = layout.skipped();
     this.constants = new Bytes[row.children.length];
@@ -123,7 +123,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     this.mayLackQuoting = syntax.mayLackQuoting();
     this.joinedLines = new JoinedLines(syntax.delimiter(), width);
     this.parser = new RowParser(row, values);
-    parser.screenWith(Lossless.screen(inferred));
+    parser.screenWith(Lossless.screen(options));
     this.starts = new int[width + 1];
     this.literal = !padded && nullText == null;
     starts[0] = RowBytes.bitmapBytes(cellOf.length);
@@ -348,7 +348,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
         plain &= cellText.write(field, text, from, to, values);
       } else if (!PlainValues.write(field, text, from, to - from, mark, values)) {
         addOtherForm(cell, field, text, from, to);
-      } else if (inferred) {
+      } else if (options.isInferred(field)) {
         Lossless.checkPlain(field, text, from, to, true);
       } else {
         Lossless.checkChosen(field, text, from, to);
@@ -377,7 +377,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
       standard = spelling.standard(field.type, field.path, value);
       parser.text(field, standard);
     }
-    if (inferred) {
+    if (options.isInferred(field)) {
       Lossless.check(field, value, standard);
     } else {
       Lossless.checkChosen(field, standard.toCharArray(), 0, standard.length());

@@ -166,7 +166,9 @@ public final class FileColumns implements RowFeed.RowCheck {
       }
       Constant outer =
           constants.put(
-              at, new Constant(field, text, encode(row, field, folder, text, options.inferred())));
+              at,
+              new Constant(
+                  field, text, encode(row, field, folder, text, options.isInferred(field))));
       if (outer != null && !outer.text().equals(text)) {
         throw refusal(folder, "two folders give it a value");
       }

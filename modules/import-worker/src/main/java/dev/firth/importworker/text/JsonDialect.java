@@ -374,7 +374,7 @@ final class JsonDialect implements Dialect {
         file,
         (field, text) -> {
           String standard = spelling.standard(field.type, field.path, text);
-          if (options.inferred()) {
+          if (options.isInferred(field)) {
             Lossless.checkJson(field, text, standard);
           }
           return standard;

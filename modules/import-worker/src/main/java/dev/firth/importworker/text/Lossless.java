@@ -26,8 +26,14 @@ public final class Lossless {
   private Lossless() {}
 
   /** What checks the strings and numbers of JSON. */
-  public static RowParser.Screen screen(boolean inferred) {
-    return inferred ? Lossless::check : Lossless::checkChosen;
+  public static RowParser.Screen screen(ReadOptions options) {
+    return (column, json) -> {
+      if (options.isInferred(column)) {
+        check(column, json);
+      } else {
+        checkChosen(column, json);
+      }
+    };
   }
 
   private static void checkChosen(Field column, JsonParser json) throws IOException {

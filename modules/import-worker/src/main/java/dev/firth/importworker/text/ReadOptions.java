@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.firth.rowformat.Field;
 import dev.firth.runtime.Json;
+import dev.firth.tables.ImportTables;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param quoting if null, as in CSV, unless a text could as well have none or is Spark's
  * @param ignoreFolderColumns whether to do without the columns that folders' names give
  * @param inferred whether the columns came from a sample of the files, and not from the user
+ * @param inferredIds the field IDs of the columns of which that is so, if it is not of all
  * @param skipLines how many lines stand above a text's header or its first row
  * @param skipColumns the inputs' columns that are left out
  * @param ignoreCase whether the inputs may spell one column's name in several ways
@@ -40,6 +43,8 @@ public record ReadOptions(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Quoting quoting,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ignoreFolderColumns,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inferred,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Integer> inferredIds,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer skipLines,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<String> skipColumns,
@@ -56,6 +61,16 @@ public record ReadOptions(
 
   public ReadOptions forInferredColumns() {
     return with("inferred", true);
+  }
+
+  /** Follows a table's {@code firth.inferred-columns}. */
+  public ReadOptions underInferredProperty(String value) {
+    return with("inferred", Boolean.parseBoolean(value))
+        .with("inferred_ids", ImportTables.fieldIds(value));
+  }
+
+  boolean isInferred(Field column) {
+    return inferred || (!inferredIds.isEmpty() && inferredIds.contains(column.id));
   }
 
   /** Follows a table's {@code firth.time.nanos}, unless the user has given {@code --nanos}. */

@@ -45,7 +45,7 @@ public final class TextFile {
     ReadOptions options = columns.options();
     this.inputs = inputs;
     this.file = file;
-    this.inferred = options.inferred();
+    this.inferred = options.inferred() || !options.inferredIds().isEmpty();
     this.zipped = isGzip(inputs.read(file, 0, GZIP_MAGIC.length));
     try (InputStream stored = inputs.open(file.whole());
         InputStream content = content(stored)) {

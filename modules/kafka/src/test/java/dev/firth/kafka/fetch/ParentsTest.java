@@ -37,7 +37,7 @@ class ParentsTest {
             1,
             false,
             false,
-            false,
+            "",
             List.of(),
             1,
             List.of(0L, 10L, 20L, 10L)));

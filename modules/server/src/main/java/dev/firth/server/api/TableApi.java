@@ -22,6 +22,7 @@ import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.Compiled;
 import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Targets;
+import dev.firth.tables.ImportTables;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -60,6 +61,7 @@ final class TableApi {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RawValue> earlierSchemas,
       RawValue partitionSpec,
       boolean inferredColumns,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> inferredIds,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> untypedColumns,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> rules,
       List<Address> nodes,
@@ -166,7 +168,8 @@ final class TableApi {
         text.schema(),
         earlier,
         text.spec(),
-        table.inferredColumns(),
+        Boolean.parseBoolean(table.inferredColumns()),
+        ImportTables.fieldIds(table.inferredColumns()),
         table.untypedColumns(),
         rulesOf(layout),
         someNodes(),

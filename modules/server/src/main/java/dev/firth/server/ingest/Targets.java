@@ -122,7 +122,7 @@ public final class Targets {
         latest(table.ref()) instanceof Target old
                 && old.revision() >= layout.revision()
                 && old.table().layout().buckets() >= layout.buckets()
-                && ((old.table().inferredColumns() == table.inferredColumns()
+                && ((old.table().inferredColumns().equals(table.inferredColumns())
                         && old.table().untypedColumns().equals(table.untypedColumns()))
                     || !old.table().hasLayoutOf(table))
             ? old
