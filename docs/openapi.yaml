@@ -222,6 +222,10 @@ paths:
     get:
       operationId: buckets
       summary: Each bucket's owner, and the first offset that is in no version yet
+      parameters:
+        - { name: wait_ms, in: query, description: How long to wait for a version with the row at `bucket` and `offset`, schema: { type: integer, default: 0, minimum: 0, maximum: 30000 } }
+        - { name: bucket, in: query, schema: { type: integer, default: 0, minimum: 0 } }
+        - { name: offset, in: query, schema: { type: integer, format: int64, default: 0, minimum: 0 } }
       responses:
         "200":
           description: The buckets

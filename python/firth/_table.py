@@ -112,10 +112,12 @@ class Table:
         description = self._same(self._look_up(f"{self.path}?earlier=true"))
         return [DictConverter(to_arrow(one)) for one in description.get("earlier_schemas", [])]
 
-    def committed(self) -> dict[int, int]:
-        """Each bucket's first offset that readers do not see yet."""
-        answer = self._same(self.cluster.call("GET", f"{self.path}/buckets"))
-        return {bucket["bucket"]: bucket["committed"] for bucket in answer["buckets"]}
+    def shows(self, bucket: int, offset: int, wait_s: float) -> bool:
+        """Whether readers see this row. The node waits a while for that."""
+        wait_ms = int(1000 * min(max(wait_s, 0), SILENT_S))
+        query = f"bucket={bucket}&offset={offset}&wait_ms={wait_ms}"
+        answer = self._same(self.cluster.call("GET", f"{self.path}/buckets?{query}"))
+        return any(b["bucket"] == bucket and b["committed"] > offset for b in answer["buckets"])
 
     def best_node(self, rows_by_bucket: Counter[int], ask: bool) -> str | None:
         """The URL of the owner of most of these rows, if it is promising."""

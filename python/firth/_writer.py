@@ -119,15 +119,12 @@ class Writer:
         """Blocks until every reader that loads the table sees this write."""
         deadline = time.monotonic() + timeout_s
         receipt = write if isinstance(write, Receipt) else write.result(timeout_s)
-        while True:
-            committed = self._table.committed()
-            # A write is committed whole. A duplicate has no offset only if it is long committed.
-            if all(
-                p.offset is None or p.offset < committed.get(p.bucket, 0) for p in receipt.parts
-            ):
-                return
+        # A write is committed whole. A duplicate has no offset only if it is long committed.
+        row = next(((p.bucket, p.offset) for p in receipt.parts if p.offset is not None), None)
+        while row and not self._table.shows(*row, wait_s=deadline - time.monotonic()):
             if time.monotonic() >= deadline:
                 raise unavailable(f"Write {receipt.id} is durable but not yet visible")
+            # A node that is leaving, or of an earlier release, answers at once.
             time.sleep(_POLL_S)
 
     def flush(self) -> None:

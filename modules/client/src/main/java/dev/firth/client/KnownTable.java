@@ -43,7 +43,7 @@ final class KnownTable {
     layout = describe(name, api);
     firstBuckets = layout.buckets();
     grow(firstBuckets);
-    for (JsonNode bucket : buckets(api)) {
+    for (JsonNode bucket : buckets(api, "")) {
       route(bucket.path("bucket").asInt()).learn(nodes.named(bucket.path("url").asText()));
     }
   }
@@ -160,8 +160,8 @@ final class KnownTable {
   }
 
   /** Each bucket's owner and committed offset, as they are now. */
-  JsonNode buckets(Api api) {
-    JsonNode map = api.get(path() + "/buckets");
+  JsonNode buckets(Api api, String query) {
+    JsonNode map = api.get(path() + "/buckets" + query);
     requireSame(map.path("uuid").asText());
     return map.path("buckets");
   }

@@ -3,9 +3,11 @@ package dev.firth.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.net.IoThread;
 import dev.firth.client.schema.Snapshot;
+import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
+import dev.firth.wire.Timeouts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -157,23 +159,24 @@ public final class TableWriter {
   /** Blocks until every reader that loads the table sees this write. */
   public void awaitVisible(WriteResult write, Duration timeout) {
     long deadlineMs = IoThread.nowMs() + timeout.toMillis();
-    while (!isVisible(write)) {
+    // A write is committed whole. A duplicate has no offset only if it is long committed.
+    Answer.Ack part = write.parts().stream().filter(it -> it.offset() >= 0).findAny().orElse(null);
+    while (part != null && !isVisible(part, deadlineMs - IoThread.nowMs())) {
       if (IoThread.nowMs() >= deadlineMs) {
         throw new FirthException(
             ErrorCode.UNAVAILABLE, "Write " + write.id() + " is durable but not yet visible");
       }
+      // A node that is leaving, or of an earlier release, answers at once.
       Waits.sleep(POLL_MS);
     }
   }
 
-  private boolean isVisible(WriteResult write) {
-    JsonNode buckets = table.buckets(api);
-    long[] committed = new long[buckets.size()];
-    for (JsonNode bucket : buckets) {
-      committed[bucket.path("bucket").asInt()] = bucket.path("committed").asLong();
-    }
-    // A write is committed whole. A duplicate has no offset only if it is long committed.
-    return write.parts().stream().allMatch(part -> part.offset() < committed[part.bucket()]);
+  private boolean isVisible(Answer.Ack part, long leftMs) {
+    String query =
+        "?bucket=%d&offset=%d&wait_ms=%d"
+            .formatted(
+                part.bucket(), part.offset(), Math.max(0, Math.min(leftMs, Timeouts.SILENT_MS)));
+    return part.offset() < table.buckets(api, query).path(part.bucket()).path("committed").asLong();
   }
 
   /** Whether a durable write has this ID. False if the token may not use the ID. */

@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * One Firth node, as protocol code alone: it owns no threads and opens no sockets. Construct it and
@@ -184,6 +185,14 @@ public final class Node {
 
   public CompletableFuture<BucketMap> buckets(TableName table) {
     return cluster.buckets(table);
+  }
+
+  /** See {@link Tables#awaitRow}. */
+  public CompletableFuture<?> awaitRow(
+      TableName table, int bucket, long offset, long waitMs, BooleanSupplier hurry) {
+    return cluster
+        .inService()
+        .thenCompose(_ -> tables.awaitRow(table, bucket, offset, waitMs, hurry));
   }
 
   /** See {@link Cluster#owners}. */

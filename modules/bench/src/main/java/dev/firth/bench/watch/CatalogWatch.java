@@ -25,19 +25,16 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Catalog readers, which load tables through random nodes throughout a run. A load starts on time
- * even if the last has not ended, so a paused node costs a reader only one period.
+ * Catalog readers, each of which waits for a table's next version through a random node. That node
+ * may be paused, so once the version is overdue the reader also polls others.
  */
 public final class CatalogWatch implements AutoCloseable {
   /** A table is busy if it takes this share of the bytes. */
   private static final double BUSY_SHARE = 0.01;
 
-  private static final long BUSY_PERIOD_MICROS = 125_000;
-  private static final long QUIET_PERIOD_MICROS = 400_000;
-
-  /** Loads cost the nodes CPU, so they pause after a new version for half of the last gap. */
-  private static final long LONGEST_REST_MICROS = 1_000_000;
-
+  private static final Pace BUSY = new Pace(125_000, 2_400_000);
+  private static final Pace QUIET = new Pace(400_000, 4_200_000);
+  private static final int WAIT_S = 5;
   private static final int FINAL_LOAD_TRIES = 60;
 
   private final Scenario scenario;
@@ -49,6 +46,12 @@ public final class CatalogWatch implements AutoCloseable {
 
   /** What a table looked like at the end: its schema as JSON, empty if there is no table. */
   public record Result(String schema, List<Version> versions) {}
+
+  /** How often a reader polls, and from how long after the last version. */
+  private record Pace(long periodMicros, long overdueMicros) {}
+
+  /** A load that waits for the version after the one with this ETag. */
+  private record Wait(String etag, CompletableFuture<?> load) {}
 
   public CatalogWatch(
       Scenario scenario, ClusterAccess access, RunClock clock, Violations violations) {
@@ -62,21 +65,25 @@ public final class CatalogWatch implements AutoCloseable {
     Sightings sightings = new Sightings(table, violations);
     watched.put(table, sightings);
     boolean busy = table.bytesPerS() >= BUSY_SHARE * scenario.bytesPerS();
-    long period = busy ? BUSY_PERIOD_MICROS : QUIET_PERIOD_MICROS;
-    after(ThreadLocalRandom.current().nextLong(period), () -> poll(table, sightings, period));
+    Pace pace = busy ? BUSY : QUIET;
+    Wait none = new Wait("", CompletableFuture.completedFuture(null));
+    after(
+        ThreadLocalRandom.current().nextLong(pace.periodMicros()),
+        () -> poll(table, sightings, pace, none));
   }
 
-  private void poll(TableModel table, Sightings sightings, long period) {
+  /** A failed load is made up for by the next. */
+  private void poll(TableModel table, Sightings sightings, Pace pace, Wait last) {
     if (!watched.containsKey(table)) {
       return;
     }
     Sightings.Newest newest = sightings.newest();
-    long rest = newest.seen() + Math.min(newest.gap() / 2, LONGEST_REST_MICROS) - clock.now();
-    if (rest <= 0) {
-      // A failed load is made up for by the next.
-      var _ = load(table, sightings, false);
+    boolean waiting = !last.load().isDone() && last.etag().equals(newest.etag());
+    Wait wait = waiting ? last : new Wait(newest.etag(), load(table, sightings, false, WAIT_S));
+    if (waiting && clock.now() > newest.seen() + pace.overdueMicros()) {
+      var _ = load(table, sightings, false, 0);
     }
-    after(rest > 0 ? rest : period, () -> poll(table, sightings, period));
+    after(pace.periodMicros(), () -> poll(table, sightings, pace, wait));
   }
 
   private void after(long micros, Runnable task) {
@@ -98,7 +105,7 @@ public final class CatalogWatch implements AutoCloseable {
       try {
         JsonNode metadata =
             CompletableFuture.completedFuture(table)
-                .thenComposeAsync(_ -> load(table, sightings, true), loop)
+                .thenComposeAsync(_ -> load(table, sightings, true, 0), loop)
                 .get();
         return new Result(currentSchema(metadata), sightings.versions());
       } catch (ExecutionException e) {
@@ -122,12 +129,16 @@ public final class CatalogWatch implements AutoCloseable {
   }
 
   /** The table's metadata, or a missing node if it is absent or unchanged. */
-  private CompletableFuture<JsonNode> load(TableModel table, Sightings sightings, boolean whole) {
+  private CompletableFuture<JsonNode> load(
+      TableModel table, Sightings sightings, boolean whole, int waitS) {
     Sightings.Newest before = sightings.newest();
     TableName name = table.name();
     String path = "/iceberg/v1/namespaces/" + name.namespace() + "/tables/" + name.name();
     return nodes
-        .get(path + (whole ? "?snapshots=all" : "?snapshots=refs"), whole ? "" : before.etag())
+        .get(
+            path + (whole ? "?snapshots=all" : "?snapshots=refs"),
+            whole ? "" : before.etag(),
+            waitS)
         .thenApply(reply -> note(reply, sightings, before));
   }
 

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,12 +49,18 @@ final class NodeRotation {
    * One attempt. It fails on a timeout.
    *
    * @param etag of what the caller has already, or empty
+   * @param waitS how long the node may wait for something newer
    */
-  CompletableFuture<Reply> get(String path, String etag) {
+  CompletableFuture<Reply> get(String path, String etag, int waitS) {
     int node = pick();
     URI origin = nodes.get(node);
     return connections
-        .send(loop, origin, request(origin, path, etag), new ByteBuffer[0], PATIENCE_MS)
+        .send(
+            loop,
+            origin,
+            request(origin, path, etag, waitS),
+            new ByteBuffer[0],
+            PATIENCE_MS + 1_000L * waitS)
         .whenComplete(
             (reply, failure) -> {
               if (failure != null || reply.status() >= 500 || reply.status() == 429) {
@@ -62,7 +69,7 @@ final class NodeRotation {
             });
   }
 
-  private HttpRequest request(URI origin, String path, String etag) {
+  private HttpRequest request(URI origin, String path, String etag, int waitS) {
     HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path);
     request.headers().set(HttpHeaderNames.HOST, origin.getRawAuthority());
     String authorization = Http.authorization(access.client().token().get());
@@ -72,8 +79,15 @@ final class NodeRotation {
     if (!etag.isEmpty()) {
       request.headers().set(HttpHeaderNames.IF_NONE_MATCH, etag);
     }
+    List<String> preferences = new ArrayList<>();
+    if (waitS > 0) {
+      preferences.add("wait=" + waitS);
+    }
     if (!needMetadataFile) {
-      request.headers().set("prefer", "no-metadata-file");
+      preferences.add("no-metadata-file");
+    }
+    if (!preferences.isEmpty()) {
+      request.headers().set("prefer", String.join(", ", preferences));
     }
     return request;
   }

@@ -17,7 +17,7 @@ public final class Sightings {
   private final TableModel table;
   private final Violations violations;
   private final TreeMap<Long, Sighting> bySequence = new TreeMap<>();
-  private Newest newest = new Newest(ABSENT, "", 0, Long.MIN_VALUE / 2, 0);
+  private Newest newest = new Newest(ABSENT, "", 0, Long.MIN_VALUE / 2);
 
   private record Sighting(long snapshotId, Version version) {}
 
@@ -25,9 +25,8 @@ public final class Sightings {
    * The highest version seen so far. A load that starts after this must not return a lower one.
    *
    * @param rows what its summary claims, which only says when to stop watching
-   * @param gap how long after the version before it this one was seen
    */
-  record Newest(long sequence, String etag, long rows, long seen, long gap) {}
+  record Newest(long sequence, String etag, long rows, long seen) {}
 
   public Sightings(TableModel table, Violations violations) {
     this.table = table;
@@ -58,9 +57,9 @@ public final class Sightings {
     }
     checkForward(before, sequence);
     if (sequence > newest.sequence) {
-      newest = new Newest(sequence, etag, rows, now, now - newest.seen);
+      newest = new Newest(sequence, etag, rows, now);
     } else if (sequence == newest.sequence) {
-      newest = new Newest(sequence, etag, rows, newest.seen, newest.gap);
+      newest = new Newest(sequence, etag, rows, newest.seen);
     }
   }
 

@@ -10,8 +10,8 @@ import java.util.function.BooleanSupplier;
  * @param path the decoded segments below the handler's mount point
  * @param headers with lower-case names
  * @param abandoned whether the client has hung up by now. Any thread may ask.
- * @param freeRoom frees the room that the parsed body takes, which is otherwise held until the
- *     answer. It is for a handler that waits long, and bounds that memory itself.
+ * @param freeRoom frees the room that the parsed body takes, or a read's turn, which is otherwise
+ *     held until the answer. It is for a handler that waits long, and bounds that memory itself.
  * @param audit must be told of what the handler changes
  */
 public record ApiRequest(
@@ -47,6 +47,10 @@ public record ApiRequest(
 
   public ApiRequest withFreeRoom(Runnable action) {
     return new ApiRequest(method, path, query, headers, body, access, abandoned, action, audit);
+  }
+
+  public ApiRequest withAbandoned(BooleanSupplier gone) {
+    return new ApiRequest(method, path, query, headers, body, access, gone, freeRoom, audit);
   }
 
   public ApiRequest withAudit(Audit log) {

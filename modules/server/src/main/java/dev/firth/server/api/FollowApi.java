@@ -299,8 +299,7 @@ final class FollowApi {
     };
   }
 
-  private static long parameter(
-      ApiRequest request, String name, long usual, long least, long most) {
+  static long parameter(ApiRequest request, String name, long usual, long least, long most) {
     String text = request.query().get(name);
     return text == null ? usual : number("'" + name + "'", text, least, most);
   }

@@ -15,7 +15,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * Schedules the requests that are cheap to make and may be costly to answer, such as loading a
@@ -68,12 +68,16 @@ final class Reads {
   private record Read<T>(
       ApiRequest request,
       long arrivedMs,
-      Supplier<CompletableFuture<T>> work,
+      Function<Runnable, CompletableFuture<T>> work,
       CompletableFuture<T> result) {
 
-    CompletableFuture<T> start() {
-      Futures.pipe(Futures.done().thenCompose(_ -> work.get()), result);
-      return result;
+    /** Completes when the read no longer needs its turn. */
+    CompletableFuture<Void> start() {
+      CompletableFuture<Void> turn = new CompletableFuture<>();
+      Runnable endTurn = () -> turn.complete(null);
+      Futures.pipe(Futures.done().thenCompose(_ -> work.apply(endTurn)), result);
+      var _ = result.whenComplete((_, _) -> endTurn.run());
+      return turn;
     }
 
     void refuse() {
@@ -127,9 +131,15 @@ final class Reads {
     this.limitBytes = limitBytes;
   }
 
-  /** Any thread may call. The work runs on the loop. */
+  /**
+   * Any thread may call. The work runs on the loop, and is given a way to end its turn before it
+   * waits.
+   */
   <T> CompletableFuture<T> run(
-      Kind kind, List<String> about, ApiRequest request, Supplier<CompletableFuture<T>> work) {
+      Kind kind,
+      List<String> about,
+      ApiRequest request,
+      Function<Runnable, CompletableFuture<T>> work) {
     long bytes = bytesOf(request);
     if (heldBytes.addAndGet(bytes) > limitBytes) {
       heldBytes.addAndGet(-bytes);

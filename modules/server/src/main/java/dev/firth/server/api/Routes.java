@@ -116,14 +116,14 @@ public final class Routes {
         "/api/tables",
         (request, caller, io) -> read(List.of(), request, io, () -> tables.list(request, caller)));
     json("GET", "/api/tables/*", tables::describe);
-    json("GET", "/api/tables/*/buckets", tables::buckets);
+    json("GET", "/api/tables/*/buckets", (sent, caller) -> tables.buckets(hurried(sent), caller));
     Router.Endpoint erasures = audited((request, caller, _) -> erasures(request, caller));
     router.add(
         "GET",
         "/api/tables/*/erasures",
         (request, _, _) ->
             reads.run(
-                Reads.Kind.OTHER, request.path(), request, () -> node.erasures().handle(request)));
+                Reads.Kind.OTHER, request.path(), request, _ -> node.erasures().handle(request)));
     List.of("GET", "PUT", "DELETE")
         .forEach(method -> router.add(method, "/api/tables/*/erasures/*", erasures));
     json(
@@ -263,15 +263,17 @@ public final class Routes {
               // The handler words the refusal, and gets nothing to parse before that.
               ApiRequest request =
                   !isRead && maySendBody.test(caller, sent.path()) ? sent : withoutBody(sent);
-              Supplier<CompletableFuture<ApiResponse>> work = () -> handler.get().handle(request);
               if (isRead) {
                 return reads.run(
-                    kindOf(request.path()), subject.apply(request.path()), request, work);
+                    kindOf(request.path()),
+                    subject.apply(request.path()),
+                    request,
+                    endTurn -> handler.get().handle(hurried(request).withFreeRoom(endTurn)));
               }
               return Futures.enter(
                   loop,
                   request.body().length == 0
-                      ? work
+                      ? () -> handler.get().handle(request)
                       : () ->
                           bodies.parsingUntilFreed(
                               subject.apply(request.path()),
@@ -279,6 +281,13 @@ public final class Routes {
                               copies,
                               free -> handler.get().handle(request.withFreeRoom(free))));
             }));
+  }
+
+  /**
+   * A read that waits ends early on a node that is leaving, as it does once its client has gone.
+   */
+  private ApiRequest hurried(ApiRequest read) {
+    return read.withAbandoned(() -> read.abandoned().getAsBoolean() || notice.given());
   }
 
   /** A table's path in the catalog is {@code v1/namespaces/N/tables/T}. */
@@ -320,7 +329,7 @@ public final class Routes {
         Reads.Kind.OTHER,
         about,
         request,
-        () -> work.get().thenComposeAsync(result -> print(result, io), loop));
+        _ -> work.get().thenComposeAsync(result -> print(result, io), loop));
   }
 
   private CompletableFuture<ApiResponse> print(Object result, Executor io) {

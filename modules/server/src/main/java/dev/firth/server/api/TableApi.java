@@ -24,6 +24,7 @@ import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Targets;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.StreamTable;
+import dev.firth.tables.commit.HeadWaits;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
@@ -205,7 +206,15 @@ final class TableApi {
   }
 
   CompletableFuture<?> buckets(ApiRequest request, Caller caller) {
-    return node.buckets(nameIn(request, caller));
+    TableName name = nameIn(request, caller);
+    long waitMs = FollowApi.parameter(request, "wait_ms", 0, 0, HeadWaits.LONGEST_MS);
+    if (waitMs == 0) {
+      return node.buckets(name);
+    }
+    int bucket = (int) FollowApi.parameter(request, "bucket", 0, 0, Integer.MAX_VALUE);
+    long offset = FollowApi.parameter(request, "offset", 0, 0, Long.MAX_VALUE);
+    return node.awaitRow(name, bucket, offset, waitMs, request.abandoned())
+        .thenCompose(_ -> node.buckets(nameIn(request, caller)));
   }
 
   CompletableFuture<?> written(ApiRequest request, Caller caller) {

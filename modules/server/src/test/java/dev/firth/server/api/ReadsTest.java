@@ -41,6 +41,27 @@ class ReadsTest {
   }
 
   @Test
+  void readsThatWaitForAVersionHoldUpNoOthers() {
+    ApiRequest request =
+        new ApiRequest("GET", List.of("idle"), Map.of(), Map.of(), new byte[0], Caller.NOBODY);
+    for (int i = 0; i < 1_000; i++) {
+      var _ =
+          reads.run(
+              Reads.Kind.LOAD,
+              request.path(),
+              request,
+              endTurn -> {
+                endTurn.run();
+                return new CompletableFuture<>();
+              });
+    }
+    CompletableFuture<Void> plain = read(Reads.Kind.LOAD, "idle", Futures::done);
+    loop.advance(1);
+
+    assertThat(plain).isCompleted();
+  }
+
+  @Test
   void aStuckTableCannotTakeAllTheMemory() {
     for (int i = 0; i < 20_000; i++) {
       var _ = read(Reads.Kind.LOAD, "stuck", CompletableFuture::new);
@@ -124,7 +145,7 @@ class ReadsTest {
         kind,
         request.path(),
         request,
-        () -> {
+        _ -> {
           started++;
           return work.get();
         });

@@ -18,11 +18,14 @@ public final class Meters {
     LOST_HEAD_SWAPS,
     BYTES_FROM_CLIENTS,
     BYTES_FROM_PEERS,
+    BYTES_PUT,
     DIALS
   }
 
   private final Map<Count, long[]> totals = new EnumMap<>(Count.class);
   private final Map<String, Long> putsByKind = new TreeMap<>();
+  private final Map<String, Long> getsByKind = new TreeMap<>();
+  private final Map<String, Long> bytesByKind = new TreeMap<>();
   private final Map<String, Long> callsByOperation = new HashMap<>();
 
   public long get(Count count) {
@@ -32,12 +35,26 @@ public final class Meters {
   public void reset() {
     totals.clear();
     putsByKind.clear();
+    getsByKind.clear();
+    bytesByKind.clear();
     callsByOperation.clear();
   }
 
   /** The puts so far, by the first folder of their keys. Deletes are free, and left out. */
   public Map<String, Long> putsByKind() {
     return new TreeMap<>(putsByKind);
+  }
+
+  /** The same for gets. Lists, which cost as much as puts, are a kind of their own. */
+  public Map<String, Long> getsByKind() {
+    return new TreeMap<>(getsByKind);
+  }
+
+  /** The millions of bytes that have been put and got. */
+  public Map<String, Long> megabytesByKind() {
+    Map<String, Long> all = new TreeMap<>(bytesByKind);
+    all.replaceAll((_, bytes) -> bytes / 1_000_000);
+    return all;
   }
 
   /** The calls between nodes so far. Forwarded requests count as calls. */
@@ -49,11 +66,26 @@ public final class Meters {
     callsByOperation.merge(operation, (long) count, Long::sum);
   }
 
-  void put(String key) {
+  void put(String key, long bytes) {
     add(Count.PUTS, 1);
+    add(Count.BYTES_PUT, bytes);
+    bytesByKind.merge("put " + kind(key), bytes, Long::sum);
+    putsByKind.merge(kind(key), 1L, Long::sum);
+  }
+
+  void read(String key) {
+    add(Count.GETS, 1);
+    getsByKind.merge(kind(key), 1L, Long::sum);
+  }
+
+  long received(String key, long bytes) {
+    bytesByKind.merge("get " + kind(key), bytes, Long::sum);
+    return bytes;
+  }
+
+  private static String kind(String key) {
     String folder = key.substring(0, (key + "/").indexOf('/'));
-    String kind = key.endsWith(".parquet") ? "data" : folder.equals("tables") ? "metadata" : folder;
-    putsByKind.merge(kind, 1L, Long::sum);
+    return key.endsWith(".parquet") ? "data" : folder.equals("tables") ? "metadata" : folder;
   }
 
   void add(Count count, long amount) {

@@ -53,11 +53,13 @@ record Figures(
    *
    * @param forwarded what nodes passed on, the rows of bundles included
    * @param robotsForwarded the part of the robots' bytes that was not sent straight to its owner
+   * @param stored what was put on the store
    */
   record Traffic(
       double resent,
       double forwarded,
       double robotsForwarded,
+      double stored,
       double puts,
       double gets,
       int mostForOneKey) {}
@@ -68,9 +70,15 @@ record Figures(
    * @param owners how many nodes had buckets at the end
    * @param widths how many owners each of the busiest tables then had
    * @param moved how many buckets were handed on in planned moves
-   * @param puts the whole cluster's, for each second and kind
+   * @param puts the whole cluster's, for each second and kind, as are the gets and their bytes
    */
-  record Spread(long owners, List<Long> widths, long moved, Map<String, Long> puts) {
+  record Spread(
+      long owners,
+      List<Long> widths,
+      long moved,
+      Map<String, Long> puts,
+      Map<String, Long> gets,
+      Map<String, Long> megabytes) {
     long allPuts() {
       return puts.values().stream().mapToLong(Long::longValue).sum();
     }
@@ -121,6 +129,8 @@ record Figures(
           robots' bytes forwarded %.1f%%
           store requests a node   %.0f puts/s, %.0f gets/s; at most %d/s for one key
           puts a second in all    %d %s
+          gets a second in all    %s
+          each byte was put       %.2f times; MB/s %s
           calls a second in all   %d %s
           placement               %d owners, %s of the busiest tables; %d buckets moved
           connections             %s
@@ -148,6 +158,9 @@ record Figures(
             traffic.mostForOneKey(),
             spread.allPuts(),
             spread.puts(),
+            spread.gets(),
+            traffic.stored(),
+            spread.megabytes(),
             work.allCalls(),
             work.calls(),
             spread.owners(),

@@ -131,6 +131,7 @@ final class Recorder {
             Math.max(0, meters.get(Count.BYTES_FROM_CLIENTS) / bytes - 1),
             meters.get(Count.BYTES_FROM_PEERS) / bytes,
             robots.routedBytes().since(routedBefore).forwardedShare(),
+            meters.get(Count.BYTES_PUT) / bytes,
             meters.get(Count.PUTS) / nodeSeconds,
             meters.get(Count.GETS) / nodeSeconds,
             datacenter.store().mostForOneKey()),
@@ -156,7 +157,9 @@ final class Recorder {
         owners(buckets.stream()),
         widths,
         moved() - movedBefore,
-        perSecond(datacenter.meters().putsByKind()));
+        perSecond(datacenter.meters().putsByKind()),
+        perSecond(datacenter.meters().getsByKind()),
+        perSecond(datacenter.meters().megabytesByKind()));
   }
 
   private static long owners(Stream<Bucket> some) {

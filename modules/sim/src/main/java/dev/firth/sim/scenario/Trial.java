@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class Trial {
   private static final long PATIENCE_MS = 120_000;
 
-  /** How often a reader loads each table, as {@code firth bench} does. */
+  /** The time between a reader's loads. */
   private static final long POLL_MS = 500;
 
   /** A cluster is back to normal once no write has been waiting for longer than this. */
@@ -335,19 +335,22 @@ final class Trial {
         .forEach(relay -> gateways.start(relay, new TableRef(map.uuid(), name), own));
     buckets.addAll(own);
     tables.put(name, own);
-    if (plan.workload().polled()) {
-      poll(name);
+    if (tables.size() <= plan.workload().polled() * plan.workload().tables().size()) {
+      poll(name, "");
     }
   }
 
-  private void poll(TableName name) {
+  /** Waits for each next version through a random node, as {@code firth bench} does. */
+  private void poll(TableName name, String etag) {
     List<String> path = List.of("v1", "namespaces", name.namespace(), "tables", name.name());
+    Map<String, String> headers = Map.of("if-none-match", etag, "prefer", "wait=4");
     ApiRequest load =
-        new ApiRequest(
-            "GET", path, Map.of("snapshots", "refs"), Map.of(), new byte[0], Access.OPEN);
+        new ApiRequest("GET", path, Map.of("snapshots", "refs"), headers, new byte[0], Access.OPEN);
     var _ =
         api.once(node -> node.catalog().handle(load))
-            .whenComplete((_, _) -> world.after(POLL_MS, () -> poll(name)));
+            .handle(
+                (answer, _) -> answer == null ? etag : answer.headers().getOrDefault("ETag", etag))
+            .thenAccept(latest -> world.after(POLL_MS, () -> poll(name, latest)));
   }
 
   private <T> void ask(Function<Node, CompletableFuture<T>> question, Consumer<T> then) {

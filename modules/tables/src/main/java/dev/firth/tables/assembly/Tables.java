@@ -34,6 +34,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** A node's tables. It lives as long as the process, and is used on the loop. */
 public final class Tables {
@@ -154,6 +156,19 @@ public final class Tables {
   /** Every name that a table has or once had. The newest may be missing. */
   public CompletableFuture<List<TableName>> names() {
     return context.heads().listing().names(context.owners());
+  }
+
+  /** Completes once a version has the row at this offset, the table has gone, or the time is up. */
+  public CompletableFuture<?> awaitRow(
+      TableName name, int bucket, long offset, long waitMs, BooleanSupplier hurry) {
+    Predicate<List<Long>> lacks = ends -> bucket < ends.size() && ends.get(bucket) <= offset;
+    return commits
+        .waits()
+        .await(
+            name,
+            head -> head.visible().map(it -> it.progress().offsets()).filter(lacks).isEmpty(),
+            waitMs,
+            hurry);
   }
 
   /** Who commits for a table whose head has just been read. */

@@ -71,7 +71,9 @@ final class TableCalls {
     }
     request.access().require(Access.Scope.READ, name);
     return loads
-        .load(name, request)
+        .loadOrWait(name, request)
+        // The token may have expired, or been revoked, during a wait.
+        .whenComplete((_, _) -> request.access().require(Access.Scope.READ, name))
         .thenCompose(
             first ->
                 statements

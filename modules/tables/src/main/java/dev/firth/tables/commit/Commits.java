@@ -34,6 +34,7 @@ public final class Commits {
   private final Loop loop;
   private final Peers peers;
   private final Calls calls;
+  private final HeadWaits waits;
   private final Map<TableName, Committers> tables = new HashMap<>();
   private final Map<String, CompletableFuture<Outcome>> tickets = new HashMap<>();
 
@@ -42,6 +43,7 @@ public final class Commits {
     this.loop = context.loop();
     this.peers = peers;
     this.calls = new Calls(context, peers);
+    this.waits = new HeadWaits(context, peers);
     calls.serve(Offer.OPERATION, request -> answer(Json.read(request, Offer.class)));
     peers.serve(
         Offer.COPY,
@@ -67,6 +69,10 @@ public final class Commits {
           of(Json.read(request, TableName.class)).local().watch();
           return completedFuture(new byte[0]);
         });
+  }
+
+  public HeadWaits waits() {
+    return waits;
   }
 
   /** Makes a change, and answers with a head that holds it. A refusal fails the future. */
