@@ -57,7 +57,7 @@ public final class Meters {
     return all;
   }
 
-  /** The calls between nodes so far. Forwarded requests count as calls. */
+  /** The calls between nodes so far. Forwarded requests count, as do clients' pings and asks. */
   public Map<String, Long> callsByOperation() {
     return new TreeMap<>(callsByOperation);
   }

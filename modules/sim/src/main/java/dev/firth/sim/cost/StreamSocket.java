@@ -54,6 +54,7 @@ public final class StreamSocket {
   final Queue<Frame> unread = new ArrayDeque<>();
 
   private final World world;
+  private final Meters meters;
   private final String url;
   private final Sender sender;
   private final OpenFiles senderFiles;
@@ -67,6 +68,7 @@ public final class StreamSocket {
   public StreamSocket(
       Datacenter datacenter, String url, boolean peer, OpenFiles senderFiles, Sender sender) {
     this.world = datacenter.world;
+    this.meters = datacenter.meters;
     this.url = url;
     this.sender = sender;
     this.senderFiles = senderFiles;
@@ -101,6 +103,9 @@ public final class StreamSocket {
     if (port instanceof StreamPort to && !closed) {
       bufferedBytes += bytesOf(request);
       int scale = to.machine.scale;
+      if (count > 1 && bytesOf(request) == 0) {
+        meters.called(request == null ? "client.ping" : "client.ask", scale);
+      }
       to.machine.inbound.carry(
           this,
           (long) bytesOf(request) * scale,
