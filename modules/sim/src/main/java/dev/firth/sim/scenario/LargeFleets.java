@@ -10,7 +10,7 @@ import java.util.List;
 
 /** The scenarios with ten times the fleet's tables, or more than ten times its nodes. */
 final class LargeFleets {
-  private static final int SCALE = 256;
+  private static final int SCALE = 64;
 
   /** A row of events stands for so many, which keeps it larger than its key once it is sampled. */
   private static final int EVENTS_PER_ROW = 16;
@@ -50,22 +50,22 @@ final class LargeFleets {
   static Plan busyTables(double polled) {
     List<Table> tables = Workload.skewed(new Table("t", 4, 100, 4_000, 1), 3_000, 0.5);
     return new Plan(
-        new Site(16, _ -> Hardware.small(0.8), 8, Size.spread(16), 16, 30_000),
-        new Workload(8_000, 8, tables, polled, List.of()),
+        new Site(16, _ -> Hardware.small(0.8), 8, Size.spread(16), 8, 21_000),
+        new Workload(2_000, 8, tables, polled, List.of()),
         Limits.PROMISES,
         trial -> {
-          trial.run(10_000);
+          trial.run(5_000);
           Troubles.kill(trial, trial.healthyOwner());
-          trial.run(20_000);
+          trial.run(15_000);
           Troubles.pause(trial, trial.healthyOwner(), 30_000);
-          trial.run(20_000);
+          trial.run(15_000);
         });
   }
 
   static Plan upkeep() {
     Workload fleet = Workload.fleet(1, 16);
     return new Plan(
-        new Site(70, Scenario::anySmallMachine, 8, Size.spread(64), SCALE, 240_000),
+        new Site(70, Scenario::anySmallMachine, 8, Size.spread(64), 256, 240_000),
         new Workload(fleet.clients(), fleet.processes(), fleet.tables(), false),
         Limits.PROMISES,
         trial -> trial.run(240_000));
@@ -97,6 +97,6 @@ final class LargeFleets {
     }
     Table tail = new Table("tail", 4, 200.0 / divisor, 4_000, 1);
     tables.addAll(Workload.skewed(tail, 2_960 / divisor, 1));
-    return new Workload(400_000 / divisor, 640 / divisor, tables, 1, relays);
+    return new Workload(400_000 / divisor, 640 / divisor, tables, 1, relays, 0.4);
   }
 }

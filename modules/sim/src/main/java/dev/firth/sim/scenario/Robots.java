@@ -35,17 +35,13 @@ final class Robots {
 
   static final long GIVE_UP_MS = 90_000;
 
-  /**
-   * The sample keeps this rate for each table, in smaller writes if need be, so that none idles.
-   */
-  private static final double LEAST_WRITES_PER_S = 1;
-
   private record Group(SimTransport transport, Nodes nodes, Map<Bucket, Route> routes) {}
 
   private record Robot(int key, Group process, Session session, Map<String, Long> numbers) {}
 
   private final World world;
   private final int scale;
+  private final double leastWritesPerS;
   private final List<Group> processes = new ArrayList<>();
   private final List<Robot> robots = new ArrayList<>();
   private final byte[] noise = new byte[1 << 18];
@@ -56,6 +52,7 @@ final class Robots {
   Robots(World world, Datacenter datacenter, Workload workload, List<String> urls) {
     this.world = world;
     this.scale = datacenter.scale();
+    this.leastWritesPerS = workload.leastWritesPerS();
     world.random().nextBytes(noise);
     for (int i = 0; i < workload.processes(); i++) {
       processes.add(
@@ -77,7 +74,7 @@ final class Robots {
       process.routes().put(bucket, route);
     }
     double tableBytesPerS = bucket.table.mbPerS() * 1e6 / scale;
-    int bytes = (int) Math.min(bucket.table.writeBytes(), tableBytesPerS / LEAST_WRITES_PER_S);
+    int bytes = (int) Math.min(bucket.table.writeBytes(), tableBytesPerS / leastWritesPerS);
     schedule(bucket, Math.max(bytes, 16), world.random().nextDouble());
   }
 

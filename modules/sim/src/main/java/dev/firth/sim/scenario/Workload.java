@@ -10,8 +10,14 @@ import java.util.stream.IntStream;
  * @param processes how many processes the clients share. Those of one learn routes together.
  * @param polled the part of the tables that a reader keeps loading
  * @param relays what gateways write, beside the robots
+ * @param leastWritesPerS the sample keeps this rate for each table, in smaller writes if need be,
+ *     so that none idles. Each still costs as much as the many that it stands for.
  */
-record Workload(int clients, int processes, List<Table> tables, double polled, List<Relay> relays) {
+record Workload(int clients, int processes, List<Table> tables, double polled, List<Relay> relays, double leastWritesPerS) {
+  Workload(int clients, int processes, List<Table> tables, double polled, List<Relay> relays) {
+    this(clients, processes, tables, polled, relays, 1);
+  }
+
   Workload(int clients, int processes, List<Table> tables, boolean polled) {
     this(clients, processes, tables, polled ? 1 : 0, List.of());
   }
