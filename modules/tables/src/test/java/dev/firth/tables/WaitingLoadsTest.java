@@ -2,6 +2,9 @@ package dev.firth.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
@@ -11,14 +14,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Loads that wait for the next version. Node 0 commits, and the reader asks node 2. */
 final class WaitingLoadsTest {
   private static final String HEAD = Keys.head(TestCluster.EVENTS);
+  private static final String MARK = Marks.PREFIX + HEAD;
 
-  /** A hint, a mark, a read of the head and a metadata file. */
+  /** A poll, a read of the head, a mark and a metadata file. */
   private static final long SOON_MS = 1_000;
 
   private final TestCluster cluster = new TestCluster(1, 3);
@@ -30,28 +33,59 @@ final class WaitingLoadsTest {
 
   WaitingLoadsTest() {
     commitOn(0);
+    cluster.loop.advance(SOON_MS);
     etag = cluster.node(2).load(Map.of()).headers().get("ETag");
     cluster.store.onRead = reads::add;
   }
 
   @Test
-  void eachVersionCostsManyReadersOneReadOfTheHeadAndOneOfItsMark() {
+  void eachVersionCostsOneReadOfTheHeadOneOfItsMarkAndNoPut() {
     for (int version = 0; version < 10; version++) {
-      List<CompletableFuture<ApiResponse>> loads =
-          Stream.generate(() -> waitFor(30)).limit(20).toList();
-      cluster.loop.advance(3_000);
-      assertThat(loads).noneMatch(CompletableFuture::isDone);
       reads.clear();
+      long puts = cluster.store.puts;
+      CompletableFuture<ApiResponse> load = waitFor(30);
+      cluster.loop.advance(3_000);
+      assertThat(load).isNotDone();
 
       commitOn(0);
-      cluster.loop.advance(SOON_MS);
 
-      assertThat(loads).allMatch(load -> load.isDone() && load.join().status() == 200);
-      // Those that wake after the first share the next read.
-      assertThat(reads).filteredOn(HEAD::equals).hasSizeBetween(1, 2);
-      assertThat(reads).filteredOn((Marks.PREFIX + HEAD)::equals).hasSizeBetween(1, 2);
-      etag = loads.getFirst().join().headers().get("ETag");
+      assertAnsweredSoon(load, 200);
+      assertThat(reads).containsExactlyInAnyOrder(HEAD, MARK);
+      assertThat(cluster.store.puts - puts).as("the committer's own puts").isEqualTo(5);
+      etag = load.join().headers().get("ETag");
     }
+  }
+
+  @Test
+  void aVersionIsNotServedBeforeItsMarkIsRaised() {
+    CompletableFuture<ApiResponse> load = waitFor(30);
+    CompletableFuture<Void> raise = new CompletableFuture<>();
+    cluster.loop.advance(1_000);
+    cluster.store.beforePut = key -> key.equals(MARK) ? raise : Futures.done();
+
+    commitOn(0);
+    cluster.loop.advance(8_000);
+
+    assertThat(load).isNotDone();
+    raise.complete(null);
+    assertAnsweredSoon(load, 200);
+  }
+
+  @Test
+  void aWaitNeverGivesAVersionThatHadBeenReplacedBeforeItBegan() {
+    commitOn(0);
+    cluster.node(2).load(Map.of());
+    cluster.linksCut = true;
+    commitOn(1);
+
+    CompletableFuture<ApiResponse> load = waitFor(30);
+
+    assertAnsweredSoon(load, 200);
+    assertThat(
+            Json.read(load.join().body(), JsonNode.class)
+                .at("/metadata/last-sequence-number")
+                .asLong())
+        .isEqualTo(rows);
   }
 
   @Test
@@ -63,7 +97,7 @@ final class WaitingLoadsTest {
     cluster.loop.advance(500);
 
     assertThat(load.getNow(null).status()).isEqualTo(304);
-    assertThat(reads).filteredOn(HEAD::equals).hasSize(4);
+    assertThat(reads).filteredOn(HEAD::equals).hasSize(5);
   }
 
   @Test

@@ -13,7 +13,13 @@ import java.util.stream.IntStream;
  * @param leastWritesPerS the sample keeps this rate for each table, in smaller writes if need be,
  *     so that none idles. Each still costs as much as the many that it stands for.
  */
-record Workload(int clients, int processes, List<Table> tables, double polled, List<Relay> relays, double leastWritesPerS) {
+record Workload(
+    int clients,
+    int processes,
+    List<Table> tables,
+    double polled,
+    List<Relay> relays,
+    double leastWritesPerS) {
   Workload(int clients, int processes, List<Table> tables, double polled, List<Relay> relays) {
     this(clients, processes, tables, polled, relays, 1);
   }

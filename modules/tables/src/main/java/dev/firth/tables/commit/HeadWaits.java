@@ -7,6 +7,7 @@ import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
 import dev.firth.runtime.Timing;
+import dev.firth.store.Blob;
 import dev.firth.tables.Head;
 import dev.firth.tables.Membership;
 import dev.firth.tables.Peer;
@@ -15,23 +16,24 @@ import dev.firth.tables.head.StoredHead;
 import dev.firth.wire.TableName;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Waits for a table's head to change without polling the store. The waiting node asks the table's
- * committer, which holds the call until it has made and marked another head.
+ * committer, which holds the call until it has made and marked another head, and answers with that.
  *
- * <p>That answer is only a hint. A wait always ends with a read of the store, and polls it while
- * the committer cannot be asked.
+ * <p>A wait begins with a read of the store, so any later head was there after the wait began. It
+ * polls the store while the committer cannot be asked.
  */
 public final class HeadWaits {
   public static final long LONGEST_MS = 30_000;
 
   private static final String ASK = "tables.next-head";
   private static final String REPLACED = "tables.committer-replaced";
-  private static final byte[] NO_NEWS = {};
 
   /** A committer that stops is missed before its takeover can have made a version. */
   private static final long HOLD_MS = Timing.SILENT_MS;
@@ -43,13 +45,16 @@ public final class HeadWaits {
 
   private record Question(TableName table, long counter) {}
 
+  /** A head as it is stored, which its mark has reached. */
+  private record Reply(@Nullable Blob head) {}
+
   private final Loop loop;
   private final Heads heads;
   private final Membership owners;
   private final Peers peers;
 
   /** This node's calls under way, which all its waits for the same head share. */
-  private final Map<Question, CompletableFuture<byte[]>> asked = new HashMap<>();
+  private final Map<Question, CompletableFuture<Optional<StoredHead>>> asked = new HashMap<>();
 
   /** Completes when this node next sees the table's head change. */
   private final Map<TableName, CompletableFuture<Void>> changes = new HashMap<>();
@@ -63,23 +68,19 @@ public final class HeadWaits {
     this.owners = context.owners();
     this.peers = peers;
     heads.observe(this::changed);
-    peers.serve(ASK, request -> answer(Json.read(request, Question.class)));
+    peers.serve(ASK, request -> answer(Json.read(request, Question.class)).thenApply(Json::write));
     peers.serve(
         REPLACED,
-        request -> heads.read(Json.read(request, TableName.class)).thenApply(_ -> NO_NEWS));
+        request -> heads.read(Json.read(request, TableName.class)).thenApply(_ -> new byte[0]));
   }
 
   /**
    * A head that was on the store after this call. It meets the condition, unless the time is up or
    * the caller is in a hurry.
-   *
-   * @param condition may be shown heads without their snapshots
    */
   public CompletableFuture<StoredHead> await(
       TableName name, Predicate<Head> condition, long waitMs, BooleanSupplier hurry) {
-    Wait wait = new Wait(name, condition, loop.nowMs() + Math.min(waitMs, LONGEST_MS), hurry);
-    Head cached = heads.cached(name).head();
-    return cached.committer() == null ? wait.read() : wait.after(cached);
+    return new Wait(name, condition, loop.nowMs() + Math.min(waitMs, LONGEST_MS), hurry).read();
   }
 
   private final class Wait {
@@ -87,7 +88,7 @@ public final class HeadWaits {
     private final Predicate<Head> condition;
     private final long endMs;
     private final BooleanSupplier hurry;
-    private long nextReadMs = loop.nowMs() + READ_EVERY_MS;
+    private long nextReadMs;
 
     Wait(TableName name, Predicate<Head> condition, long endMs, BooleanSupplier hurry) {
       this.name = name;
@@ -98,32 +99,27 @@ public final class HeadWaits {
 
     CompletableFuture<StoredHead> read() {
       nextReadMs = loop.nowMs() + READ_EVERY_MS;
-      return heads
-          .read(name)
-          .thenCompose(
-              stored -> isOver(stored.head()) ? completedFuture(stored) : after(stored.head()));
+      return heads.read(name).thenCompose(this::after);
     }
 
-    CompletableFuture<StoredHead> after(Head known) {
+    private CompletableFuture<StoredHead> after(StoredHead known) {
+      Head head = known.head();
       long leftMs = Math.min(endMs, nextReadMs) - loop.nowMs();
-      if (leftMs <= 0 || isOver(known)) {
-        return read();
+      if (condition.test(head) || loop.nowMs() >= endMs || hurry.getAsBoolean()) {
+        return completedFuture(known);
       }
-      if (!(known.committer() instanceof Peer committer) || !canAsk(committer)) {
-        return loop.sleep(Math.min(leftMs, POLL_MS)).thenCompose(_ -> read());
+      if (leftMs <= 0 || !(head.committer() instanceof Peer committer) || !canAsk(committer)) {
+        return loop.sleep(Math.clamp(leftMs, 0, POLL_MS)).thenCompose(_ -> read());
       }
-      CompletableFuture<byte[]> news = ask(committer, new Question(name, known.counter()));
-      return Futures.within(loop, leftMs, "A wait", news)
+      return Futures.within(
+              loop, leftMs, "A wait", ask(committer, new Question(name, head.counter())))
+          // Only a read ends a rename that has begun.
           .handle(
-              (head, error) ->
-                  error != null
+              (next, error) ->
+                  error != null || next.orElse(known).head().departure() != null
                       ? read()
-                      : after(head.length == 0 ? known : Json.read(head, Head.class)))
+                      : after(next.orElse(known)))
           .thenCompose(next -> next);
-    }
-
-    private boolean isOver(Head head) {
-      return condition.test(head) || loop.nowMs() >= endMs || hurry.getAsBoolean();
     }
   }
 
@@ -133,53 +129,62 @@ public final class HeadWaits {
         && owners.condition(node.id()) != Membership.Condition.UNWELL;
   }
 
-  private CompletableFuture<byte[]> ask(Peer committer, Question question) {
-    if (asked.get(question) instanceof CompletableFuture<byte[]> shared) {
+  private CompletableFuture<Optional<StoredHead>> ask(Peer committer, Question question) {
+    if (asked.get(question) instanceof CompletableFuture<Optional<StoredHead>> shared) {
       return shared;
     }
-    CompletableFuture<byte[]> answer = new CompletableFuture<>();
-    asked.put(question, answer);
-    CompletableFuture<byte[]> call =
+    CompletableFuture<Optional<StoredHead>> next = new CompletableFuture<>();
+    asked.put(question, next);
+    CompletableFuture<Reply> call =
         committer.equals(owners.self())
             ? answer(question)
-            : peers.call(committer.url(), ASK, Json.write(question), HOLD_MS + Timing.CALL_MS);
+            : peers
+                .call(committer.url(), ASK, Json.write(question), HOLD_MS + Timing.CALL_MS)
+                .thenApply(bytes -> Json.read(bytes, Reply.class));
     Futures.pipe(
         call.whenComplete(
-            (_, error) -> {
-              asked.remove(question);
-              if (error != null) {
-                failedMs.put(committer, loop.nowMs());
-              }
-            }),
-        answer);
-    return answer;
+                (_, error) -> {
+                  asked.remove(question);
+                  if (error != null) {
+                    failedMs.put(committer, loop.nowMs());
+                  }
+                })
+            .thenApply(
+                reply ->
+                    Optional.ofNullable(reply.head())
+                        .map(head -> heads.seenMarked(question.table(), head))),
+        next);
+    return next;
   }
 
   /** Answers with a later head than the one asked about, or after a while that there is none. */
-  private CompletableFuture<byte[]> answer(Question question) {
+  private CompletableFuture<Reply> answer(Question question) {
     TableName name = question.table();
     Head known = heads.cached(name).head();
-    CompletableFuture<?> news;
-    if (known.counter() > question.counter()) {
-      news = Futures.done();
-    } else if (!owners.reachesStore()
+    if (!owners.reachesStore()
         || (known.counter() == question.counter() && !owners.self().equals(known.committer()))) {
       return CompletableFuture.failedFuture(Refusals.outOfTouch());
-    } else {
-      if (known.counter() < question.counter()) {
-        // It may be a new committer that has yet to commit, or have forgotten an idle table.
-        Futures.on(heads.read(name), _ -> {}, _ -> {});
-      }
-      news = changes.computeIfAbsent(name, _ -> heldFor(name));
     }
-    // Once the mark is raised, the reader's load need neither wait for it nor race to raise it.
-    return news.thenApply(_ -> heads.cached(name).head())
-        .thenCompose(
-            head ->
-                head.counter() > question.counter()
-                    ? Futures.within(loop, Timing.CALL_MS, "The mark", heads.markSeen(name))
-                        .handle((_, _) -> Json.write(head.withoutSnapshots()))
-                    : completedFuture(NO_NEWS));
+    if (known.counter() < question.counter()) {
+      // It may be a new committer that has yet to commit, or have forgotten an idle table.
+      Futures.on(heads.read(name), _ -> {}, _ -> {});
+    }
+    CompletableFuture<Void> news =
+        known.counter() > question.counter()
+            ? Futures.done()
+            : changes.computeIfAbsent(name, _ -> heldFor(name));
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    Loop.Timer timer = loop.schedule(HOLD_MS, () -> reply.complete(new Reply(null)));
+    Futures.pipe(news.thenCompose(_ -> onceMarked(question)), reply);
+    return reply.whenComplete((_, _) -> timer.cancel());
+  }
+
+  /** The reader gets no version whose loss could go unnoticed, and need not race to mark it. */
+  private CompletableFuture<Reply> onceMarked(Question question) {
+    StoredHead latest = heads.cached(question.table());
+    return latest.head().counter() > question.counter()
+        ? heads.markSeen(question.table()).thenApply(_ -> new Reply(latest.blob()))
+        : completedFuture(new Reply(null));
   }
 
   private CompletableFuture<Void> heldFor(TableName name) {
