@@ -71,6 +71,9 @@ public final class Simulation {
   private final Nemesis nemesis;
   private final Admin admin;
 
+  /** Whether the reader waits for each next version, in place of polling. */
+  private final boolean readerWaits;
+
   /** Every fourth seed runs two releases together. */
   private final @Nullable Upgrader upgrader;
 
@@ -96,6 +99,7 @@ public final class Simulation {
     doubles = Boolean.getBoolean("firth.sim.double") || Math.floorMod(seed, 5) == 4;
     churns = Boolean.getBoolean("firth.sim.churn") || Math.floorMod(seed, 3) == 1;
     manyKeys = seed < 0;
+    readerWaits = Math.floorMod(seed, 7) < 3;
     boolean cramped = weather == Weather.STORM && !busy && world.chance(0.15);
     Rig.Budgets budgets =
         new Rig.Budgets(
@@ -195,7 +199,7 @@ public final class Simulation {
         robots.add(new Robot(rig.clients(), "robot-" + robots.size(), table, meanGapMs, many));
       }
     }
-    readers.add(new Reader(rig.clients(), world.pick(tables)));
+    readers.add(new Reader(rig.clients(), world.pick(tables), readerWaits));
     rig.network().setRepeats(world.oneOf(0.0, 0.3));
     for (int i = world.oneOf(0, 0, 1, 3); i > 0; i--) {
       world.after(world.between(0, 12_000), this::startImport);
@@ -244,7 +248,7 @@ public final class Simulation {
     TableName table = creates ? Admin.name("new") : world.pick(tables);
     planners.add(new Planner(rig.clients(), table, creates));
     if (creates && readers.size() == 1) {
-      readers.add(new Reader(rig.clients(), table));
+      readers.add(new Reader(rig.clients(), table, false));
     }
   }
 

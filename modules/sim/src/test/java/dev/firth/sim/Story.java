@@ -84,7 +84,7 @@ final class Story {
   }
 
   void watch(TableName name) {
-    readers.add(new Reader(rig.clients(), name));
+    readers.add(new Reader(rig.clients(), name, false));
   }
 
   void stopReaders() {

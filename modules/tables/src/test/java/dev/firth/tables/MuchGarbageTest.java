@@ -12,6 +12,27 @@ import org.junit.jupiter.api.Test;
 
 class MuchGarbageTest {
   @Test
+  void theCollectorTakesUpManyNotesInLittleMoreTimeThanAFew() {
+    TestCluster cluster = new TestCluster(1, 1);
+    StreamTable table =
+        cluster.create(
+            1, "firth.recent-snapshots", "2", "history.expire.max-snapshot-age-ms", "1000");
+    cluster.trickle(table, 500);
+    String folder = Keys.meta(table.ref().uuid());
+    assertThat(cluster.store.keys(folder)).filteredOn(this::isNote).hasSizeGreaterThan(200);
+
+    cluster.node(0).tables.start();
+    cluster.loop.advance(40_000);
+
+    assertThat(cluster.store.keys(folder)).filteredOn(this::isNote).hasSizeLessThan(5);
+    Reachable.checkNothingIsMissing(cluster);
+  }
+
+  private boolean isNote(String key) {
+    return key.endsWith(Keys.RELEASED);
+  }
+
+  @Test
   void aQuarterOfAMillionFilesAreCollectedAPartAtATime() {
     TestCluster cluster = new TestCluster(1, 1);
     StreamTable table = cluster.create(1);

@@ -29,7 +29,7 @@ public final class Api {
   private static final long TIMEOUT_MS = 5_000;
 
   /** An answer that trying again would not change. */
-  public record Reply(int status, JsonNode body) {
+  public record Reply(int status, JsonNode body, String etag) {
     public boolean ok() {
       return status < 300;
     }
@@ -45,15 +45,21 @@ public final class Api {
 
   /** Calls the Iceberg REST catalog, below {@code /v1}. */
   public void catalog(String method, String path, String body, Consumer<Reply> then) {
-    call(Node::catalog, method, "v1/" + path, body, then);
+    call(Node::catalog, method, "v1/" + path, Map.of(), body, then);
+  }
+
+  /** Loads a table once it has another version than the one with this ETag, or after 4 s. */
+  void awaitVersion(String path, String etag, Consumer<Reply> then) {
+    Map<String, String> headers = Map.of("if-none-match", etag, "prefer", "wait=4");
+    call(Node::catalog, "GET", "v1/" + path, headers, "", then);
   }
 
   public void imports(String method, String path, String body, Consumer<Reply> then) {
-    call(Node::imports, method, path, body, then);
+    call(Node::imports, method, path, Map.of(), body, then);
   }
 
   public void erasures(String method, String path, String body, Consumer<Reply> then) {
-    call(Node::erasures, method, path, body, then);
+    call(Node::erasures, method, path, Map.of(), body, then);
   }
 
   /** Runs a request on any node's loop, once. */
@@ -102,6 +108,7 @@ public final class Api {
       Function<Node, ApiHandler> api,
       String method,
       String path,
+      Map<String, String> headers,
       String body,
       Consumer<Reply> then) {
     String[] parts = path.split("[?&=]", -1);
@@ -114,7 +121,7 @@ public final class Api {
             method,
             List.of(parts[0].split("/", -1)),
             query,
-            Map.of(),
+            headers,
             body.getBytes(UTF_8),
             Access.OPEN);
     world.trace(() -> "client " + method + " " + path);
@@ -122,7 +129,7 @@ public final class Api {
         reply -> {
           world.trace(() -> "client " + method + " " + path + " -> " + brief(reply));
           if (reply.status() == 429 || reply.status() >= 500) {
-            world.after(world.between(50, 500), () -> call(api, method, path, body, then));
+            world.after(world.between(50, 500), () -> call(api, method, path, headers, body, then));
           } else {
             then.accept(reply);
           }
@@ -134,7 +141,8 @@ public final class Api {
             retryOrAnswer.accept(
                 new Reply(
                     error instanceof FirthException e ? e.code().httpStatus() : 500,
-                    Json.MAPPER.valueToTree(error.getMessage()))));
+                    Json.MAPPER.valueToTree(error.getMessage()),
+                    "")));
   }
 
   private static String brief(Reply reply) {
@@ -144,6 +152,8 @@ public final class Api {
   private static Reply parse(ApiResponse response) {
     boolean empty = response.body().length == 0;
     return new Reply(
-        response.status(), empty ? NullNode.instance : Json.read(response.body(), JsonNode.class));
+        response.status(),
+        empty ? NullNode.instance : Json.read(response.body(), JsonNode.class),
+        response.headers().getOrDefault("ETag", ""));
   }
 }

@@ -6,6 +6,7 @@ import dev.firth.sim.world.SimStore;
 import dev.firth.sim.world.World;
 import dev.firth.wire.TableName;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Loads a table through any node, again and again. No load may be older than its own request. */
@@ -14,9 +15,13 @@ public final class Reader {
   private final World world;
   private final Ledger ledger;
   private final TableName name;
+  private final boolean waits;
+  private Api.@Nullable Reply last;
   private boolean stopped;
 
-  public Reader(Clients clients, TableName name) {
+  /** One that {@code waits} asks for the version after the last that it got. */
+  public Reader(Clients clients, TableName name, boolean waits) {
+    this.waits = waits;
     this.clients = clients;
     this.world = clients.world();
     this.ledger = clients.ledger();
@@ -35,21 +40,23 @@ public final class Reader {
     UUID before = ledger.tableNamed(name);
     long least = before == null ? 0 : ledger.version(before);
     String path = Admin.path(name) + (world.chance(0.8) ? "?snapshots=refs" : "");
-    clients
-        .api()
-        .catalog(
-            "GET",
-            path,
-            "",
-            reply -> {
-              if (reply.ok()) {
-                judge(reply.body(), before, least);
-              } else if (reply.status() != 404
-                  || (before != null && before.equals(ledger.tableNamed(name)))) {
-                world.fail("P5 forward", name + " exists, but a reader got " + reply);
-              }
-              world.after(world.between(0, 3_000), this::load);
-            });
+    Consumer<Api.Reply> then =
+        answer -> {
+          Api.Reply reply = answer.status() == 304 && last != null ? last : answer;
+          if (reply.ok()) {
+            last = reply;
+            judge(reply.body(), before, least);
+          } else if (reply.status() != 404
+              || (before != null && before.equals(ledger.tableNamed(name)))) {
+            world.fail("P5 forward", name + " exists, but a reader got " + reply);
+          }
+          world.after(world.between(0, 3_000), this::load);
+        };
+    if (waits && last != null) {
+      clients.api().awaitVersion(path, last.etag(), then);
+    } else {
+      clients.api().catalog("GET", path, "", then);
+    }
   }
 
   private void judge(JsonNode loaded, @Nullable UUID before, long least) {

@@ -20,7 +20,6 @@ import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestList;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +38,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Firth's own metadata is found by listing, and is garbage once the head has passed its deadline
  * without reaching it. Everything else is found through the {@link Released} notes. The head is
- * read before the listing, so the listing holds the note of every snapshot that the head lacks.
+ * read before the listing, so the listing holds the note of every snapshot that the head lacks. All
+ * notes are read first, then all their lists, and then all the manifests, so that a backlog adds
+ * few trips to a pass and the collector catches up.
  */
 final class Sweep {
   private static final Logger LOG = LoggerFactory.getLogger(Sweep.class);
@@ -66,7 +67,14 @@ final class Sweep {
 
   private final Set<String> metadata = new TreeSet<>();
   private final Set<String> files = new TreeSet<>();
-  private final Set<String> searched = new HashSet<>();
+
+  /**
+   * The manifest lists that the notes name, and whether the files of each may have gone nowhere.
+   */
+  private final Map<String, Boolean> lists = new TreeMap<>();
+
+  /** The manifests that may hold such files. */
+  private final Set<String> manifests = new TreeSet<>();
 
   /**
    * What a pass leaves.
@@ -158,7 +166,9 @@ final class Sweep {
     }
     boolean fenceNeeded = unfenced;
     return Batched.each(trashed.keySet(), Batched.FILES, this::readTrash)
-        .thenCompose(_ -> Batched.each(taken, 1, this::readNote))
+        .thenCompose(_ -> Batched.each(taken, Batched.FILES, this::readNote))
+        .thenCompose(_ -> Batched.each(lists.entrySet(), Batched.RECORDS, this::followList))
+        .thenCompose(_ -> Batched.each(manifests, Batched.FILES, this::followManifest))
         .thenCompose(_ -> writeTrash(metadata))
         .thenCompose(_ -> storage.delete(taken))
         .thenCompose(_ -> Batched.each(trashed.values(), 1, this::emptyIfDue))
@@ -177,32 +187,31 @@ final class Sweep {
   }
 
   private CompletableFuture<Void> follow(Released note) {
-    return suspectFiles(note.files())
-        .thenCompose(
-            _ -> Batched.each(note.merged(), Batched.FILES, list -> followList(list, false)))
-        .thenCompose(_ -> Batched.each(note.changed(), 1, list -> followList(list, true)));
+    note.merged().forEach(list -> lists.putIfAbsent(list, false));
+    note.changed().forEach(list -> lists.put(list, true));
+    return suspectFiles(note.files());
   }
 
-  private CompletableFuture<Void> followList(String list, boolean toFiles) {
-    if (reach.reaches(list)) {
+  private CompletableFuture<Void> followList(Map.Entry<String, Boolean> list) {
+    if (reach.reaches(list.getKey())) {
       return Futures.done();
     }
-    suspect(list);
-    return readIfSound(list, ManifestList::read)
-        .thenCompose(
-            manifests ->
-                Batched.each(
-                    manifests, Batched.FILES, manifest -> followManifest(manifest, toFiles)));
+    suspect(list.getKey());
+    return readIfSound(list.getKey(), ManifestList::read)
+        .thenAccept(found -> found.forEach(manifest -> note(manifest, list.getValue())));
   }
 
-  private CompletableFuture<Void> followManifest(Manifest manifest, boolean toFiles) {
-    if (reach.reaches(manifest.uri())) {
-      return Futures.done();
+  private void note(Manifest manifest, boolean toFiles) {
+    if (!reach.reaches(manifest.uri())) {
+      suspect(manifest.uri());
+      if (toFiles && manifest.liveFiles() > 0) {
+        manifests.add(manifest.uri());
+      }
     }
-    suspect(manifest.uri());
-    return toFiles && manifest.liveFiles() > 0 && searched.add(manifest.uri())
-        ? readIfSound(manifest.uri(), EntryFormat::liveUris).thenCompose(this::suspectFiles)
-        : Futures.done();
+  }
+
+  private CompletableFuture<Void> followManifest(String uri) {
+    return readIfSound(uri, EntryFormat::liveUris).thenCompose(this::suspectFiles);
   }
 
   /** Firth's own metadata is left to the listing, so that it outlives every note that names it. */
