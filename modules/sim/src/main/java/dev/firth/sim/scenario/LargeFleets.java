@@ -51,7 +51,7 @@ final class LargeFleets {
     List<Table> tables = Workload.skewed(new Table("t", 4, 100, 4_000, 1), 3_000, 0.5);
     return new Plan(
         new Site(16, _ -> Hardware.small(0.8), 8, Size.spread(16), 8, 21_000),
-        new Workload(2_000, 8, tables, polled, List.of()),
+        new Workload(2_000, 8, tables, polled, List.of(), 1),
         Limits.PROMISES,
         trial -> {
           trial.run(5_000);

@@ -20,12 +20,12 @@ record Workload(
     double polled,
     List<Relay> relays,
     double leastWritesPerS) {
-  Workload(int clients, int processes, List<Table> tables, double polled, List<Relay> relays) {
-    this(clients, processes, tables, polled, relays, 1);
+  Workload(int clients, int processes, List<Table> tables, boolean polled, List<Relay> relays) {
+    this(clients, processes, tables, polled ? 1 : 0, relays, 1);
   }
 
   Workload(int clients, int processes, List<Table> tables, boolean polled) {
-    this(clients, processes, tables, polled ? 1 : 0, List.of());
+    this(clients, processes, tables, polled, List.of());
   }
 
   Workload(int clients, int processes, List<Table> tables) {
@@ -67,7 +67,7 @@ record Workload(
       tables.add(table);
       relays.add(new Relay(table.name, 180 * table.mbPerS / 0.04, 42_000, 211));
     }
-    return new Workload(256, 16, tables, 0, relays);
+    return new Workload(256, 16, tables, false, relays);
   }
 
   /**
@@ -81,7 +81,7 @@ record Workload(
     tables.add(new Table("events0", 64, 24, 4_000, 10));
     relays.add(new Relay("events0", 24 / 0.042 / 16, 42_000, 200 * 16));
     tables.addAll(skewed(new Table("tail", 4, 12, 4_000, 1), 58, 1));
-    return new Workload(8_000, 2, tables, 1, relays);
+    return new Workload(8_000, 2, tables, true, relays);
   }
 
   /** Equal tables, which share so many MB/s from robots and so many writes from gateways. */
@@ -91,7 +91,7 @@ record Workload(
         tables.stream()
             .map(table -> new Relay(table.name, relayedPerS / count, 42_000, 211))
             .toList();
-    return new Workload(1_024, 16, tables, 0, relays);
+    return new Workload(1_024, 16, tables, false, relays);
   }
 
   /** A part of workloads/fleet.json: its 300 tables, with that part of its rate and clients. */
