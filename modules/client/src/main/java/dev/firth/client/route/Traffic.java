@@ -39,6 +39,9 @@ public final class Traffic {
   /** An owner with a smaller part of the traffic gets only stray writes, as to quiet tables. */
   private static final double LEAST_SHARE = 0.03;
 
+  /** The same, of the busiest owner's traffic. With few nodes, each gets many of those writes. */
+  private static final double LEAST_SHARE_OF_BUSIEST = 1.0 / 12;
+
   /** An owner that has a connection counts this many times over, so that few are reopened. */
   private static final double INCUMBENT_FACTOR = 3;
 
@@ -113,10 +116,12 @@ public final class Traffic {
       }
     }
     totals.sort(BEST_FIRST);
+    double busiest = totals.isEmpty() ? 0 : totals.get(0).weight;
+    double stray = Math.max(LEAST_SHARE * all, LEAST_SHARE_OF_BUSIEST * busiest);
 
     List<Choice> chosen = new ArrayList<>();
     for (Total total : totals) {
-      double least = total.urgent ? REGULAR : Math.max(REGULAR, LEAST_SHARE * all);
+      double least = total.urgent ? REGULAR : Math.max(REGULAR, stray);
       boolean heavy = total.score() >= HEAVY;
       if (heavy || (total.score() >= least && chosen.size() < MOST_OWNERS)) {
         chosen.add(new Choice(total.owner, total.weight, heavy));

@@ -56,6 +56,16 @@ class ConnectionsTest {
   }
 
   @Test
+  void aRobotOfOneCellNeedsOneConnection() {
+    // Its busy buckets are on one of six nodes, and a tenth of its writes go to quiet tables.
+    ownerOf = bucket -> bucket % 6;
+    writeFor(600, 300, () -> random.nextInt(10) > 0 ? 0 : random.nextInt(300));
+
+    assertThat(connected()).containsExactly(url(0));
+    assertThat(net.links).hasSizeLessThan(3);
+  }
+
+  @Test
   void aWriteEachMinuteKeepsAConnectionAndSilenceClosesIt() {
     int[] turn = {0};
     writeFor(180, 20_000, () -> turn[0]++ % 3);
@@ -126,7 +136,7 @@ class ConnectionsTest {
   void aConnectionThatIsBarelyUsedClosesOnlyIfTheGroupHasNoRoom() {
     int[] turn = {0};
     writeFor(3, 100, () -> ++turn[0] % 3 == 0 ? 1 : 0);
-    IntSupplier mostlyOne = () -> ++turn[0] % 50 == 0 ? 1 : 0;
+    IntSupplier mostlyOne = () -> ++turn[0] % 20 == 0 ? 1 : 0;
     writeFor(300, 100, mostlyOne);
     assertThat(connected()).containsExactlyInAnyOrder(url(0), url(1));
 
