@@ -11,18 +11,25 @@ import java.util.List;
 
 /** Logged rows as runs that each have one key. Most writes are one run, so few need sorting. */
 final class KeyRuns {
-  /** So many take about 15 MB. A file with more is sorted in several sections. */
+  /** So many take about 18 MB. A file with more is sorted in several sections. */
   private static final int MOST_RUNS = 1 << 18;
 
   /** Row groups end between runs, so a run stays short. */
   private static final int RUN_BYTES = 32 << 10;
 
-  /** A run, its length, and the number of its key. */
-  record Keyed(int share, int start, int firstRow, int rowCount, int bytes, int key) {
-    Run run() {
-      return new Run(share, start, firstRow, rowCount);
-    }
-  }
+  /**
+   * A run, its length, and the number of its key. It repeats what is needed of its share, which in
+   * sorted order would cost a wait for memory.
+   */
+  record Keyed(
+      Field source,
+      ByteBuffer rows,
+      int start,
+      int rowCount,
+      int bytes,
+      int bucket,
+      long offset,
+      int key) {}
 
   private final int keyFieldId;
   private final SortKeys keys = new SortKeys();
@@ -45,7 +52,8 @@ final class KeyRuns {
    * Takes rows of the given schema until it is full. Returns those that are left, if any. In a
    * table without a key, their bucket stands for it.
    */
-  Run add(Run run, int bucket, Field source, ByteBuffer rows) {
+  Run add(Run run, LoggedRows share, Field source) {
+    ByteBuffer rows = RowBytes.littleEndian(share.bytes());
     int key = source.indexOf(keyFieldId);
     int end = run.firstRow() + run.rowCount();
     int row = run.firstRow();
@@ -56,7 +64,7 @@ final class KeyRuns {
       int keyAt = 0;
       int keyBytes = 0;
       if (key < 0) {
-        keys.addInteger(bucket);
+        keys.addInteger(share.bucket());
       } else {
         keyAt = RowBytes.find(source, rows, at, key);
         keyBytes = RowBytes.skip(source.children[key], rows, keyAt) - keyAt;
@@ -67,8 +75,7 @@ final class KeyRuns {
       } while (++row < end
           && at - start < RUN_BYTES
           && (key < 0 || sameBytes(rows, keyAt, RowBytes.find(source, rows, at, key), keyBytes)));
-      runs.add(new Keyed(run.share(), start, firstRow, row - firstRow, at - start, runs.size()));
-      bytes += at - start;
+      keep(share, source, rows, new Run(run.share(), start, firstRow, row - firstRow), at);
     }
     return new Run(run.share(), at, row, end - row);
   }
@@ -79,20 +86,35 @@ final class KeyRuns {
   }
 
   /** Takes a share as one run, and reads only its first key. The caller must check the others. */
-  void addByFirstKey(Run share, Field source, ByteBuffer rows) {
+  void addByFirstKey(Run run, LoggedRows share, Field source) {
+    ByteBuffer rows = RowBytes.littleEndian(share.bytes());
     int key = source.indexOf(keyFieldId);
-    addKey(source.children[key], rows, RowBytes.find(source, rows, share.start(), key));
+    addKey(source.children[key], rows, RowBytes.find(source, rows, run.start(), key));
+    keep(share, source, rows, run, rows.limit());
+  }
+
+  private void keep(LoggedRows share, Field source, ByteBuffer rows, Run run, int end) {
+    int length = end - run.start();
+    long offset = share.offset() + run.firstRow();
     runs.add(
         new Keyed(
-            share.share(), share.start(), 0, share.rowCount(), rows.remaining(), runs.size()));
-    bytes += rows.remaining();
+            source,
+            rows,
+            run.start(),
+            run.rowCount(),
+            length,
+            share.bucket(),
+            offset,
+            runs.size()));
+    bytes += length;
   }
 
   /** In order of key, and for one key in the order in which they were added. */
-  List<Keyed> sorted() {
-    List<Keyed> sorted = new ArrayList<>(runs.size());
-    for (int number : keys.sorted()) {
-      sorted.add(runs.get(number));
+  Keyed[] sorted() {
+    int[] order = keys.sorted();
+    Keyed[] sorted = new Keyed[order.length];
+    for (int i = 0; i < order.length; i++) {
+      sorted[i] = runs.get(order[i]);
     }
     return sorted;
   }

@@ -15,6 +15,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,7 +37,7 @@ public final class ParquetEncoder {
   /** A flush's columns hold one row group at a time, and start with room for so many rows. */
   private static final int USUAL_GROUP_ROWS = 2_048;
 
-  private static final int FETCHED_RUNS = 32;
+  private static final int ROW_HEAD_BYTES = 128;
   private static final int FETCHED_RUN_BYTES = 8 << 10;
 
   /**
@@ -179,7 +180,7 @@ public final class ParquetEncoder {
     int firstRows = flush ? Math.min(group.rowCount(), USUAL_GROUP_ROWS) : group.rowCount();
     try (ParquetFile file = new ParquetFile(target, bucketColumn, offsetColumn, firstRows)) {
       if (!flush) {
-        group.forEach(run -> add(run, file, finder));
+        group.forEach(run -> addUnlogged(run, file, finder));
       } else if (!addSorted(group, file, finder, byFirstKey)) {
         mixedKeys.set(true);
         return write(partition, group, finder, allocator);
@@ -198,43 +199,57 @@ public final class ParquetEncoder {
     file.sortedBy(target.leavesBefore(target.children[target.indexOf(layout.sortFieldId())].name));
     KeyRuns section = new KeyRuns(layout.keyFieldId());
     Prefetch prefetch = new Prefetch();
+    Iterator<Run> ahead = group.iterator();
+    int taken = 0;
     for (Run whole : group) {
+      if (taken++ % Prefetch.RANGES == 0) {
+        for (int i = 0; i < Prefetch.RANGES && ahead.hasNext(); i++) {
+          Run run = ahead.next();
+          LoggedRows share = shares.get(run.share());
+          int bytes = byFirstKey ? 0 : share.meanRowBytes() * run.rowCount();
+          prefetch.add(share.bytes(), run.start(), fetchedBytes(bytes, run.rowCount()));
+        }
+        prefetch.fetch();
+      }
       LoggedRows share = shares.get(whole.share());
-      ByteBuffer rows = RowBytes.littleEndian(share.bytes());
       if (byFirstKey && KeyRuns.isShortShare(whole, share) && !section.isFull()) {
-        section.addByFirstKey(whole, finder.source(share), rows);
+        section.addByFirstKey(whole, share, finder.source(share));
         continue;
       }
-      fetch(whole, prefetch);
-      Run left = section.add(whole, share.bucket(), finder.source(share), rows);
+      Run left = section.add(whole, share, finder.source(share));
       while (left.rowCount() > 0) {
-        if (!addSection(section, file, finder, byFirstKey)) {
+        if (!addSection(section, file, byFirstKey)) {
           return false;
         }
         section = new KeyRuns(layout.keyFieldId());
-        left = section.add(left, share.bucket(), finder.source(share), rows);
+        left = section.add(left, share, finder.source(share));
       }
     }
-    return addSection(section, file, finder, byFirstKey);
+    return addSection(section, file, byFirstKey);
   }
 
-  private boolean addSection(
-      KeyRuns section, ParquetFile file, PartitionFinder finder, boolean checkKeys) {
+  private boolean addSection(KeyRuns section, ParquetFile file, boolean checkKeys) {
     GroupSize size = GroupSize.ofFlush(section.bytes(), target.leaves);
-    List<KeyRuns.Keyed> runs = section.sorted();
+    KeyRuns.Keyed[] runs = section.sorted();
     Prefetch prefetch = new Prefetch();
     long groupBytes = 0;
-    for (int i = 0; i < runs.size(); i++) {
-      for (int j = i; i % FETCHED_RUNS == 0 && j < Math.min(i + FETCHED_RUNS, runs.size()); j++) {
-        fetch(runs.get(j).run(), prefetch);
+    for (int i = 0; i < runs.length; i++) {
+      if (i % Prefetch.RANGES == 0) {
+        for (int j = i; j < Math.min(i + Prefetch.RANGES, runs.length); j++) {
+          KeyRuns.Keyed run = runs[j];
+          prefetch.add(run.rows(), run.start(), fetchedBytes(run.bytes(), run.rowCount()));
+        }
+        prefetch.fetch();
       }
-      KeyRuns.Keyed next = runs.get(i);
+      KeyRuns.Keyed next = runs[i];
       if (size.mayEnd(groupBytes)
-          && (size.mustEnd(groupBytes) || !section.sameKey(runs.get(i - 1), next))) {
+          && (size.mustEnd(groupBytes) || !section.sameKey(runs[i - 1], next))) {
         file.endGroup();
         groupBytes = size.excess(groupBytes);
       }
-      add(next.run(), file, finder);
+      int rowBytes = Math.ceilDiv(next.bytes(), next.rowCount());
+      ParquetFile.Place place = new ParquetFile.Place(next.bucket(), next.offset());
+      file.add(next.source(), next.rows(), next.start(), next.rowCount(), rowBytes, place);
       if (checkKeys && !file.lastHadOneKey()) {
         return false;
       }
@@ -244,21 +259,18 @@ public final class ParquetEncoder {
     return true;
   }
 
-  private void add(Run run, ParquetFile file, PartitionFinder finder) {
+  private void addUnlogged(Run run, ParquetFile file, PartitionFinder finder) {
     LoggedRows share = shares.get(run.share());
-    ParquetFile.Place place =
-        share.offset() == UNLOGGED
-            ? null
-            : new ParquetFile.Place(share.bucket(), share.offset() + run.firstRow());
     ByteBuffer rows = RowBytes.littleEndian(share.bytes());
-    file.add(finder.source(share), rows, run.start(), run.rowCount(), share.meanRowBytes(), place);
+    file.add(finder.source(share), rows, run.start(), run.rowCount(), share.meanRowBytes(), null);
   }
 
-  /** The rows were logged a second ago, and in another order. */
-  private void fetch(Run run, Prefetch prefetch) {
-    LoggedRows share = shares.get(run.share());
-    int rowBytes = share.meanRowBytes();
-    int length = rowBytes > ParquetFile.SHORT_ROW_BYTES ? 1 : rowBytes * run.rowCount();
-    prefetch.range(share.bytes(), run.start(), Math.min(length, FETCHED_RUN_BYTES));
+  /**
+   * How much of a run to bring into the cache, as the rows were logged a second ago and in another
+   * order. Long rows are read only at their start, until the file is copied.
+   */
+  private static int fetchedBytes(int bytes, int rows) {
+    int wanted = bytes > (long) rows * ParquetFile.SHORT_ROW_BYTES ? 0 : bytes;
+    return Math.min(Math.max(wanted, ROW_HEAD_BYTES), FETCHED_RUN_BYTES);
   }
 }
