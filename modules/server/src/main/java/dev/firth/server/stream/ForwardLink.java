@@ -31,7 +31,6 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static final int BATCH_BYTES = 128 << 10;
   private static final int USUAL_HEAD_BYTES = 192;
-  private static final long CHECK_MS = 100;
   private static final long IDLE_MS = 60_000;
 
   private record Sent(int tag, Request request, Consumer<Answer> callback) {}
@@ -60,7 +59,6 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
     this.scratch = scratch;
     this.onEnd = onEnd;
     usedAtMs = loop.nowMs();
-    loop.schedule(CHECK_MS, this::check);
   }
 
   void connected(Channel dialled) {
@@ -140,8 +138,8 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
     var _ = channel.writeAndFlush(out, channel.voidPromise());
   }
 
-  private void check() {
-    long nowMs = loop.nowMs();
+  /** Pings a quiet node, leaves a silent one, and ends the link if it has long been idle. */
+  void check(long nowMs) {
     if (!unanswered.isEmpty()) {
       switch (silence.check(nowMs)) {
         case PING -> ping();
@@ -150,9 +148,6 @@ final class ForwardLink extends SimpleChannelInboundHandler<ByteBuf> {
       }
     } else if (nowMs - usedAtMs > IDLE_MS) {
       fail("The connection to " + url + " was idle");
-    }
-    if (!ended) {
-      loop.schedule(CHECK_MS, this::check);
     }
   }
 

@@ -8,17 +8,21 @@ import dev.firth.wire.Frames;
 import dev.firth.wire.Request;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Passes requests to other nodes, over one connection to each. Used on the loop. */
 public final class Forwarder {
+  private static final long CHECK_MS = 100;
+
   private final Loop loop;
   private final Dialer dialer;
   private final Map<String, ForwardLink> links = new HashMap<>();
 
   private final ByteBuffer scratch = ByteBuffer.allocate(Frames.HEAD_BYTES);
+  private boolean checking;
 
   public Forwarder(Loop loop, Dialer dialer) {
     this.loop = loop;
@@ -44,11 +48,27 @@ public final class Forwarder {
     }
     ForwardLink link = new ForwardLink(loop, url, scratch, () -> links.remove(url));
     links.put(url, link);
+    checkLater();
     use.accept(link);
     Futures.on(
         dialer.dial(url, Frames.PATH, Frames.PEER_PROTOCOL),
         link::connected,
         error -> link.fail(String.valueOf(error.getMessage())));
     return link;
+  }
+
+  /** One timer serves all links. A node may have one to every other, and each wake-up is dear. */
+  private void checkLater() {
+    if (!checking && !links.isEmpty()) {
+      checking = true;
+      loop.schedule(CHECK_MS, this::check);
+    }
+  }
+
+  private void check() {
+    checking = false;
+    checkLater();
+    long nowMs = loop.nowMs();
+    List.copyOf(links.values()).forEach(link -> link.check(nowMs));
   }
 }

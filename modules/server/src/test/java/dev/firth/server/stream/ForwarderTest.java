@@ -3,6 +3,7 @@ package dev.firth.server.stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.runtime.Loop;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.peer.NettyPeers;
 import dev.firth.wire.Answer;
@@ -13,6 +14,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +67,27 @@ class ForwarderTest extends StreamFixture {
     pingAnswer = new Answer.Refusal(ErrorCode.UNAVAILABLE, "no store");
     shuttle(near, far, Timeouts.SILENT_MS);
     assertThat(answers).containsExactly(pingAnswer);
+  }
+
+  @Test
+  void linksToManyNodesShareOneTimer() {
+    AtomicInteger timers = new AtomicInteger();
+    InvocationHandler counting =
+        (_, method, arguments) -> {
+          timers.addAndGet(method.getName().equals("schedule") ? 1 : 0);
+          return method.invoke(loop, arguments);
+        };
+    Class<?>[] type = {Loop.class};
+    Loop counted = (Loop) Proxy.newProxyInstance(getClass().getClassLoader(), type, counting);
+    Forwarder forwarder =
+        new Forwarder(counted, (_, _, _) -> completedFuture(new EmbeddedChannel()));
+    for (int n = 0; n < 70; n++) {
+      assertThat(forwarder.canForward("http://n" + n)).isCompletedWithValue(true);
+    }
+
+    loop.advance(1_000);
+
+    assertThat(timers.get()).isLessThan(20);
   }
 
   @Test
