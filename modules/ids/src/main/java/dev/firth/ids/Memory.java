@@ -32,6 +32,8 @@ final class Memory implements HeapBudget.Shrinkable {
   private long digestBytes;
   private long pinnedBytes;
   private long inheritingBytes;
+  private String lastId = "";
+  private IdKey lastKey = IdKey.of(lastId);
 
   Memory(long budget) {
     this.budget = budget;
@@ -40,6 +42,15 @@ final class Memory implements HeapBudget.Shrinkable {
 
   Ceilings ceilings() {
     return ceilings;
+  }
+
+  /** An ID is sought and then added, and a gateway's is added to many buckets in a row. */
+  IdKey keyOf(String id) {
+    if (!id.equals(lastId)) {
+      lastKey = IdKey.of(id);
+      lastId = id;
+    }
+    return lastKey;
   }
 
   long used() {
