@@ -105,7 +105,7 @@ final class Outcomes {
 
   private CompletableFuture<Optional<Boolean>> outcomeNow(Note.Tentative bundle) {
     return readings
-        .computeIfAbsent(bundle.coordinator(), this::read)
+        .computeIfAbsent(bundle.coordinator(), id -> read(id, null))
         .thenApply(stored -> Optional.ofNullable(stored.commits(bundle.bundle())));
   }
 
@@ -115,7 +115,8 @@ final class Outcomes {
     if (coordinator.equals(incarnation)) {
       return requireNonNull(verdict).thenApply(found -> found.commits(bundle.bundle()));
     }
-    CompletableFuture<StoredOutcomes> reading = readings.computeIfAbsent(coordinator, this::read);
+    CompletableFuture<StoredOutcomes> reading =
+        readings.computeIfAbsent(coordinator, id -> read(id, null));
     return reading.thenCompose(
         outcomes -> {
           if (outcomes.commits(bundle.bundle()) instanceof Boolean committed) {
@@ -128,13 +129,15 @@ final class Outcomes {
                 Math.clamp(
                     (context.loop().nowMs() - sinceMs) / 16, Timing.TRIP_MS / 8, Takeover.RETRY_MS);
             readings.put(
-                coordinator, context.loop().sleep(pauseMs).thenCompose(_ -> read(coordinator)));
+                coordinator,
+                context.loop().sleep(pauseMs).thenCompose(_ -> read(coordinator, outcomes)));
           }
           return commits(bundle, sinceMs, wanted);
         });
   }
 
-  private CompletableFuture<StoredOutcomes> read(String coordinator) {
-    return StoredOutcomes.read(context.storage(), coordinator, incarnation);
+  private CompletableFuture<StoredOutcomes> read(
+      String coordinator, @Nullable StoredOutcomes last) {
+    return StoredOutcomes.read(context.storage(), coordinator, incarnation, last);
   }
 }

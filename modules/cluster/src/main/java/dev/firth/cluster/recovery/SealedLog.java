@@ -60,6 +60,7 @@ final class SealedLog {
   private final CoHeirs others;
   private final Member dead;
   private final long startMs;
+  private final long sealedMs;
 
   private final String cause;
   private final Map<TableRef, Phase> phases = new LinkedHashMap<>();
@@ -73,6 +74,9 @@ final class SealedLog {
   private ReadAhead.Contents contents;
   private long rereadMs = Long.MIN_VALUE;
   private int handingOn;
+
+  /** When the last table's bundles were decided and its records read. */
+  private long decidedMs;
 
   /** How many buckets this heir has given to each node since it last said so. */
   private final Map<String, Integer> handedTo = new TreeMap<>();
@@ -92,6 +96,7 @@ final class SealedLog {
     this.source = source;
     this.contents = contents;
     this.startMs = startMs;
+    this.sealedMs = context.loop().nowMs();
     this.cause = cause;
     this.queue = new RecoveryQueue(context.loop());
     contents.tables().forEach(table -> phases.put(table.ref(), Phase.WAITING));
@@ -361,6 +366,7 @@ final class SealedLog {
       return completedFuture(List.of());
     }
     handingOn++;
+    decidedMs = context.loop().nowMs();
     return queue
         .run(table.ref(), () -> swapRecords(table, left, head, rescued))
         .whenComplete((_, _) -> handoverEnded());
@@ -413,12 +419,14 @@ final class SealedLog {
     long tookMs = context.loop().nowMs() - startMs;
     int handedOn = handedTo.values().stream().mapToInt(count -> count).sum();
     LOG.warn(
-        "Took over {} buckets from {} in {} ms, as {}. They went to {}",
+        "Took over {} buckets from {} in {} ms, as {}. They went to {}. Its log was sealed after {} ms, and decided after {} ms",
         handedOn,
         dead.name(),
         tookMs,
         cause,
-        handedTo);
+        handedTo,
+        sealedMs - startMs,
+        decidedMs - startMs);
     context.counters().add(Counters.Name.TAKEOVERS, 1);
     context
         .counters()

@@ -5,6 +5,7 @@ import dev.firth.sim.cost.StoreServers.Size;
 import dev.firth.sim.scenario.Plan.Site;
 import dev.firth.sim.world.Host;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** The scenarios in which several nodes fail, together or in turn, while gateways write. */
@@ -61,6 +62,22 @@ final class Chains {
           trial.run(trial.world.between(1_000, 3_000));
           for (int i = 0; i < 7; i++) {
             Troubles.kill(trial, trial.healthyOwner());
+          }
+          trial.run(12_000);
+        });
+  }
+
+  /** The first victim owns the hottest bucket. */
+  static Plan crowded(int victims, BiConsumer<Trial, Host> fault) {
+    return new Plan(
+        new Site(16, _ -> Hardware.small(1), 6, Size.spread(16).likeS3(), 16, 18_000),
+        Workload.cellOfGateways(),
+        Limits.PROMISES,
+        trial -> {
+          trial.stealCpu(0.3);
+          trial.run(trial.world.between(2_000, 4_000));
+          for (int i = 0; i < victims; i++) {
+            fault.accept(trial, trial.ownerOf(trial.hottest()));
           }
           trial.run(12_000);
         });
