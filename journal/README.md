@@ -178,6 +178,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [How the clients send rows that do not fit](decisions/typed-json.md)
 - [Compression and protobuf](decisions/compression-and-protobuf.md)
 - [Cheaper writes from Python](decisions/python-writes-by-column.md)
+- [The Python client takes a burst of writes in turns](decisions/turns-of-the-python-pipeline.md)
 - [Protobuf goes straight to rows](decisions/protobuf-straight-to-rows.md)
 - [Why each term of the promises cannot be ruled out](decisions/why-the-terms-are-terms.md)
 

@@ -20,6 +20,8 @@ from firth._timeouts import HANDOFF_S, OVERDUE_S, SILENT_S, backoff_s, patience_
 from firth._write import Write
 
 _TICK_S = 0.05
+# As long as Python lets any thread keep the others waiting.
+_TURN_S = 0.005
 # A stream that has been idle for this long is closed, so that a robot with hundreds of tables has
 # connections only for those that it writes to regularly. The Java client forgets as quickly.
 _IDLE_S = 120.0
@@ -67,6 +69,7 @@ class Pipeline:
         self._silences: Counter[str] = Counter()
         self._url: str | None = None
         self._watched_at = 0.0
+        self._turn_ended_at = 0.0
         self._has_answered = False
         self._has_acknowledged = False
         self._must_ask = False
@@ -109,8 +112,8 @@ class Pipeline:
                 self._take_event()
                 if self._goes_on() and not self._seen and self._events.empty():
                     self._watch()
-                if self._goes_on():
                     self._send()
+                    self._end_turn()
             except FirthError as error:
                 self._recover(error)
             except BaseException as error:
@@ -121,6 +124,13 @@ class Pipeline:
         self._outcomes.finish()
         if stream:
             stream.join(SILENT_S)
+
+    def _end_turn(self) -> None:
+        """Lets a burst gather. Waking for each of its writes costs several times their work."""
+        now = time.monotonic()
+        if now - self._turn_ended_at < _TURN_S:
+            time.sleep(_TURN_S)
+        self._turn_ended_at = time.monotonic()
 
     def _goes_on(self) -> bool:
         return not self._finishing or (not self._stopped and bool(self._sent or self._waiting))
