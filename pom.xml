@@ -27,6 +27,7 @@
     <module>modules/erasure</module>
     <module>modules/ids</module>
     <module>modules/cluster</module>
+    <module>modules/upgrade</module>
     <module>modules/node</module>
     <module>modules/server</module>
     <module>modules/kafka</module>

@@ -77,7 +77,8 @@ public final class Cluster implements Writes, Owners {
       Loop pulseLoop,
       Store pulseStore,
       Peers peers,
-      ByteBufAllocator allocator) {}
+      ByteBufAllocator allocator,
+      Upgrade upgrade) {}
 
   /** This node's addresses and memory budgets. */
   public record Settings(
@@ -583,7 +584,8 @@ public final class Cluster implements Writes, Owners {
     context.life().onEnd(_ -> pastLives.inherit(current.status()));
     Heartbeat heartbeat =
         new Heartbeat(context, world.pulseLoop(), world.pulseStore(), world.clock());
-    return new Incarnation(context, heartbeat, stalls, world.clock(), known, this, settings);
+    return new Incarnation(
+        context, heartbeat, stalls, world.clock(), known, this, world.upgrade(), settings);
   }
 
   private void join() {

@@ -49,20 +49,8 @@ record Erasure(
   /** The version up to which streamed rows are erased, and where its buckets end. */
   record Cut(long sequence, List<Long> offsets) {}
 
-  /**
-   * The version at which the head has sealed the erasure, and when that was first seen.
-   *
-   * @param rollbacks only from releases up to 0.4.0, which sealed nothing: see {@link ErasureMark}
-   */
-  record Clean(
-      long sequence,
-      long atMs,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long rollbacks) {
-    /** Whether an earlier release found this version clean, and no rollback has followed. */
-    boolean awaitsSeal(ErasureMark mark) {
-      return rollbacks != null && rollbacks.equals(mark.rollbacks());
-    }
-  }
+  /** The version at which the head has sealed the erasure, and when that was first seen. */
+  record Clean(long sequence, long atMs) {}
 
   /**
    * The head's counter and the store's time just after the earlier versions had expired. A restore

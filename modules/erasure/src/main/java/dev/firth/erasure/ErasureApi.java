@@ -76,11 +76,7 @@ final class ErasureApi implements ApiHandler {
     private static Erasure.State state(Erasure erasure, ErasureMark mark) {
       return switch (erasure.stage().state()) {
         case REWRITING, EXPIRING ->
-            mark.sealed() != null
-                    || (erasure.stage().clean() instanceof Erasure.Clean clean
-                        && clean.awaitsSeal(mark))
-                ? Erasure.State.EXPIRING
-                : Erasure.State.REWRITING;
+            mark.sealed() != null ? Erasure.State.EXPIRING : Erasure.State.REWRITING;
         default -> erasure.stage().state();
       };
     }

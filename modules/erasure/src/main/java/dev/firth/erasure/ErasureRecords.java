@@ -8,7 +8,6 @@ import dev.firth.store.Checksums;
 import dev.firth.store.Listed;
 import dev.firth.store.Stored;
 import dev.firth.store.StoredRecord;
-import dev.firth.tables.head.RecordFolder;
 import dev.firth.tables.iceberg.Keys;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -25,14 +24,12 @@ final class ErasureRecords {
   private static final String CLEARED = "~cleared";
 
   private final Context context;
-  private final RecordFolder folder;
   private final String prefix;
   private final String witnesses;
 
   ErasureRecords(Context context, TableRef table) {
     this.context = context;
-    this.folder = new RecordFolder(context.storage(), table.uuid(), "_erasures/");
-    this.prefix = folder.prefix();
+    this.prefix = Keys.records(table.uuid()) + "_erasures/";
     this.witnesses = Keys.records(table.uuid()) + "_expiries/";
   }
 
@@ -90,17 +87,15 @@ final class ErasureRecords {
                     .findAny());
   }
 
-  /** A move that was cut short may have left the open record, which has the condition. */
   CompletableFuture<Void> deleteLeftovers(String id) {
-    return context
-        .storage()
-        .delete(List.of(witnesses + id, witnesses + id + CLEARED, folder.oldPrefix() + id));
+    return context.storage().delete(List.of(witnesses + id, witnesses + id + CLEARED));
   }
 
   /** The records that changed last, the latest first. */
   CompletableFuture<List<Erasure>> latest(int limit) {
-    return folder
-        .list()
+    return context
+        .storage()
+        .list(prefix)
         .thenApply(
             all ->
                 all.stream()
@@ -113,9 +108,9 @@ final class ErasureRecords {
 
   /** Answers with the record that has the ID, which may be an earlier one. */
   CompletableFuture<Erasure> create(Erasure erasure) {
-    return folder
-        .moveIn()
-        .thenCompose(_ -> context.storage().put(prefix + erasure.id(), Json.write(erasure)))
+    return context
+        .storage()
+        .put(prefix + erasure.id(), Json.write(erasure))
         .thenCompose(_ -> read(erasure.id()));
   }
 
@@ -134,7 +129,7 @@ final class ErasureRecords {
   }
 
   private CompletableFuture<Optional<Blob>> find(String id) {
-    return folder.read(prefix + id, context.storage()::find);
+    return context.storage().find(prefix + id);
   }
 
   private Erasure parse(String id, Optional<Blob> found) {

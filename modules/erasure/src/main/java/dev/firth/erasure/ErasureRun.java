@@ -168,7 +168,7 @@ final class ErasureRun {
   private CompletableFuture<Long> rewrite(Erasure erasure, Version version) {
     if (mark(version).sealed() instanceof Long sealed) {
       return advance(
-          stage.expiring(new Erasure.Clean(sealed, context.loop().wallMs(), null)),
+          stage.expiring(new Erasure.Clean(sealed, context.loop().wallMs())),
           "The current version no longer has the rows");
     }
     Set<String> imports = stillThere(awaitedImports, version.openImports());
@@ -214,9 +214,6 @@ final class ErasureRun {
 
   private CompletableFuture<Long> expire(Erasure erasure, Version version) {
     Erasure.Clean clean = requireNonNull(stage.clean());
-    if (clean.awaitsSeal(mark(version))) {
-      return tools.history().sealEarlier(table, id, clean.sequence()).thenApply(_ -> 0L);
-    }
     if (!Objects.equals(mark(version).sealed(), clean.sequence())) {
       return advance(
           Stage.rewriting(requireNonNull(stage.cut())),

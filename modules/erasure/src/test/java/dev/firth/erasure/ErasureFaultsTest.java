@@ -5,9 +5,7 @@ import static dev.firth.erasure.ErasureTest.call;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Futures;
-import dev.firth.runtime.Json;
 import dev.firth.store.Damage;
 import dev.firth.store.Listed;
 import dev.firth.tables.ImportTables;
@@ -18,10 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,34 +90,6 @@ class ErasureFaultsTest {
     }
 
     assertThat(state()).isEqualTo("expiring");
-  }
-
-  @Test
-  void aRecordInTheTablesFolderMovesOutOfReachOfASearchForOrphans() throws IOException {
-    engine.table().newAppend().appendFile(engine.upload("a", 3)).commit();
-    node.logs.add("holds the first step up");
-    call(node, "PUT", "e", ROBOT_1);
-    String oldKey = Keys.table(engine.table().uuid()) + "_erasures/e";
-    put(oldKey, read(recordKey()));
-    node.store.delete(List.of(recordKey())).join();
-
-    node.loop.advance(60_000);
-    assertThat(node.store.get(oldKey).join()).isEmpty();
-    node.logs.clear();
-
-    awaitState(node, "e", "erased");
-    assertThat(engine.numbers()).containsExactly(0, 2);
-  }
-
-  @Test
-  void aClosedRecordInTheTablesFolderStillAnswersItsRepeat() throws IOException {
-    call(node, "PUT", "e", ROBOT_1);
-    awaitState(node, "e", "erased");
-    node.loop.advance(60_000);
-    put(Keys.table(engine.table().uuid()) + "_erasures/e", read(recordKey()));
-    node.store.delete(List.of(recordKey())).join();
-
-    assertThat(call(node, "PUT", "e", ROBOT_1).path("state").asText()).isEqualTo("erased");
   }
 
   @ParameterizedTest
@@ -201,35 +169,6 @@ class ErasureFaultsTest {
     awaitState(node, "again", "erased");
     assertThat(node.storage.damage().findings()).isEmpty();
     assertThat(engine.numbers()).containsExactly(0, 2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void oneThatAnEarlierReleaseLeftExpiringSparesLaterRowsUnlessItSawARollback(boolean rolledBack)
-      throws IOException {
-    engine.table().newAppend().appendFile(engine.upload("a", 3)).commit();
-    long first = engine.table().currentSnapshot().snapshotId();
-    engine.change(table -> table.setRef("audit", SnapshotRef.tagBuilder(first).build()));
-    call(node, "PUT", "e", ROBOT_1);
-    assertThat(obstacles()).contains("tag 'audit'");
-    engine.table().newAppend().appendFile(engine.upload("later", 2)).commit();
-    // So that the committer no longer has the history at hand, as after a restart.
-    node.loop.advance(5 * GRACE_MS);
-
-    edit(recordKey(), "/stage/clean", clean -> clean.put("rollbacks", 0));
-    edit(
-        Keys.head(OneNode.EVENTS),
-        "",
-        head -> {
-          head.put("counter", head.path("counter").asLong() + 1);
-          head.withObject("/table/erasures/e")
-              .put("rollbacks", rolledBack ? 1 : 0)
-              .remove(List.of("sealed", "arrivals"));
-        });
-    call(node, "PUT", "e", "{'force': true}");
-
-    awaitState(node, "e", "erased");
-    assertThat(engine.numbers()).isEqualTo(rolledBack ? List.of(0, 0, 2) : List.of(0, 0, 1, 2));
   }
 
   @Test
@@ -341,13 +280,6 @@ class ErasureFaultsTest {
 
   private String recordKey() {
     return Keys.records(engine.table().uuid()) + "_erasures/e";
-  }
-
-  private void edit(String key, String pointer, Consumer<ObjectNode> change) {
-    ObjectNode json = Json.read(read(key), ObjectNode.class);
-    json.remove("crc32c");
-    change.accept((ObjectNode) json.at(pointer));
-    put(key, Json.write(json));
   }
 
   private String state() {

@@ -53,7 +53,11 @@ final class Follower {
     Storage storage = new Storage(node.loop, store);
     replay =
         new Replay(
-            node.loop, storage, new Heads(node.loop, storage, 16 << 20), memoryBytes, graceMs);
+            node.loop,
+            storage,
+            new Heads(node.loop, storage, 16 << 20, Heads.Migrator.NONE),
+            memoryBytes,
+            graceMs);
   }
 
   BucketPage page(int bucket, long offset, int maxBytes) {

@@ -24,6 +24,7 @@ import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.assembly.Tables;
+import dev.firth.tables.head.Heads;
 import dev.firth.tables.iceberg.DataKey;
 import dev.firth.tables.iceberg.Keys;
 import dev.firth.tables.latest.LatestTables;
@@ -92,7 +93,8 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   private final ByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
 
   OneNode(long graceMs) {
-    tables = new Tables(loop, storage, this, this, Map.of(), 16 << 20, graceMs);
+    tables =
+        new Tables(loop, storage, this, this, Map.of(), 16 << 20, graceMs, Heads.Migrator.NONE);
     upkeep =
         new Upkeep(
             loop,

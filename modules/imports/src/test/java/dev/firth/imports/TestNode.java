@@ -15,6 +15,7 @@ import dev.firth.store.Store;
 import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
 import dev.firth.tables.assembly.Tables;
+import dev.firth.tables.head.Heads;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Request;
 import dev.firth.wire.TableRef;
@@ -40,7 +41,8 @@ final class TestNode implements Peers, Owners {
     this.loop = loop;
     store = new UnsteadyStore(loop, shared);
     storage = new Storage(loop, store);
-    tables = new Tables(loop, storage, this, this, Map.of(), 16 << 20, GRACE_MS);
+    tables =
+        new Tables(loop, storage, this, this, Map.of(), 16 << 20, GRACE_MS, Heads.Migrator.NONE);
     imports = new Imports(loop, storage, tables, this, GRACE_MS);
     imports.start();
   }

@@ -32,6 +32,9 @@ import dev.firth.store.Storage;
 import dev.firth.tables.Membership;
 import dev.firth.tables.Peer;
 import dev.firth.tables.assembly.Tables;
+import dev.firth.tables.head.Heads;
+import dev.firth.upgrade.Migration;
+import dev.firth.upgrade.TableMigration;
 import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +73,8 @@ public final class Node {
                 environment.pulseLoop(),
                 environment.pulseStore(),
                 environment.peers(),
-                environment.allocator()),
+                environment.allocator(),
+                new Migration(loop, storage)),
             new Cluster.Settings(
                 settings.name(),
                 settings.url(),
@@ -89,7 +93,8 @@ public final class Node {
                     owners,
                     settings.readerConfig(),
                     settings.tableBytes(),
-                    settings.graceMs()));
+                    settings.graceMs(),
+                    onceOpen(new TableMigration(loop, storage))));
     timekeeper = new Timekeeper(environment.loop(), storage, clock, cluster::keepsTime);
     tables = cluster.tables();
     imports = new Imports(loop, storage, tables, cluster, settings.graceMs());
@@ -275,9 +280,15 @@ public final class Node {
         .withCounters(Map.of("store_throttled_requests", storage.throttledRequests()));
   }
 
-  /** Even a load may write, in formats that the nodes of an earlier release could not read. */
+  /** Even a load may write, which it must not before the store has been upgraded. */
   private ApiHandler onceOpen(ApiHandler handler) {
     return request -> cluster.isOpen().thenCompose(_ -> handler.handle(request));
+  }
+
+  private Heads.Migrator onceOpen(Heads.Migrator migrator) {
+    return (heads, name, stored) ->
+        (cluster.isOpen().isCompletedExceptionally() ? Heads.Migrator.NONE : migrator)
+            .migrate(heads, name, stored);
   }
 
   private static CompletableFuture<Standing> standing(Storage storage, String incarnation) {

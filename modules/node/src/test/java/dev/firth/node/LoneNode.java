@@ -84,6 +84,10 @@ final class LoneNode {
     return ask(node.catalog(), call.replace(" ", " v1/"), body);
   }
 
+  JsonNode erasures(String call, String body) {
+    return ask(node.erasures(), call, body);
+  }
+
   JsonNode imports(String call, String body) {
     return ask(node.imports(), call, body);
   }

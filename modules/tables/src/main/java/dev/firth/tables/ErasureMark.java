@@ -1,6 +1,5 @@
 package dev.firth.tables;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,34 +12,27 @@ import org.jspecify.annotations.Nullable;
  *     erasure prepared earlier is then committed.
  * @param sealed a version that has none of the rows, and from which no earlier branch descends.
  *     Null while rows may be left.
- * @param rollbacks what releases up to 0.4.0 counted, which had no seals. Null in later marks, and
- *     once the seal has been set or broken.
  */
 public record ErasureMark(
-    long rows,
-    long files,
-    long arrivals,
-    long fences,
-    @Nullable Long sealed,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long rollbacks) {
-  public static final ErasureMark NEW = new ErasureMark(0, 0, 0, 0, null, null);
+    long rows, long files, long arrivals, long fences, @Nullable Long sealed) {
+  public static final ErasureMark NEW = new ErasureMark(0, 0, 0, 0, null);
 
   /** How many erasures a table can have under way. */
   public static final int MAX_OPEN = 64;
 
   public ErasureMark plus(long moreRows, long moreFiles) {
-    return new ErasureMark(rows + moreRows, files + moreFiles, arrivals, fences, sealed, rollbacks);
+    return new ErasureMark(rows + moreRows, files + moreFiles, arrivals, fences, sealed);
   }
 
   public ErasureMark withArrival() {
-    return new ErasureMark(rows, files, arrivals + 1, fences, sealed, rollbacks);
+    return new ErasureMark(rows, files, arrivals + 1, fences, sealed);
   }
 
   public ErasureMark withSeal(@Nullable Long version) {
-    return new ErasureMark(rows, files, arrivals, fences, version, null);
+    return new ErasureMark(rows, files, arrivals, fences, version);
   }
 
   public ErasureMark fenced() {
-    return new ErasureMark(rows, files, arrivals, fences + 1, sealed, rollbacks);
+    return new ErasureMark(rows, files, arrivals, fences + 1, sealed);
   }
 }

@@ -43,10 +43,7 @@ public record Head(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ObjectNode view,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Departure departure,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> arrivals) {
-  /**
-   * Earlier formats mean the same. Earlier releases refuse this one, and so cannot change the
-   * table.
-   */
+  /** A head of a lower format is migrated when it is read. */
   public static final int FORMAT = 6;
 
   /** What a name that was never used stands for. */
@@ -172,12 +169,7 @@ public record Head(
       UUID uuid,
       int buckets,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long nextOrigin,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean renamed) {
-    /** Release 0.4.0 kept no origin, so the successor of its streaming table takes the lowest. */
-    public long originOfSuccessor() {
-      return buckets > 0 ? Math.max(nextOrigin, Progress.ORIGIN_STEP) : nextOrigin;
-    }
-  }
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean renamed) {}
 
   /**
    * A table or a view on its way to another name.
@@ -264,24 +256,6 @@ public record Head(
   /** Whether a node is the first to swap this head. One that shows no table is open to all. */
   public boolean openTo(Peer node) {
     return visible().isEmpty() || node.equals(committer());
-  }
-
-  /** The next head, which differs only in having today's format. */
-  public Head upgraded(String newNonce) {
-    return new Head(
-        FORMAT,
-        counter + 1,
-        newNonce,
-        generation,
-        table,
-        dropped,
-        purges,
-        imports,
-        cleared,
-        applied,
-        view,
-        departure,
-        arrivals);
   }
 
   /** A much smaller head, which still tells the table's offsets, definition and committer. */

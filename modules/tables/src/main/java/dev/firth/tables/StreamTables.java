@@ -22,12 +22,6 @@ public interface StreamTables {
   CompletableFuture<Optional<StreamTable>> load(TableRef table);
 
   /**
-   * As {@link #load(TableRef)}, for a node that is about to take rows. A node of an earlier release
-   * that slept through the upgrade may have made the table, and can no longer change it after this.
-   */
-  CompletableFuture<Optional<StreamTable>> loadToOwn(TableRef table);
-
-  /**
    * As {@link #load(TableRef)}, for a table that a client named and that may never have existed.
    */
   CompletableFuture<Optional<StreamTable>> find(TableRef table);
@@ -89,9 +83,4 @@ public interface StreamTables {
 
   /** Fetches what {@link #rescue} would need, because it is likely to be called soon. */
   CompletableFuture<Void> warm(TableRef table);
-
-  /**
-   * Keeps nodes of earlier releases from changing any table that there is. This reads every head.
-   */
-  CompletableFuture<Void> upgradeHeads();
 }

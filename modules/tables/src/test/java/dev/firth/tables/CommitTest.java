@@ -5,10 +5,8 @@ import static dev.firth.tables.TestCluster.uris;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.firth.runtime.Json;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.iceberg.BaseTable;
 import org.junit.jupiter.api.Test;
@@ -155,20 +153,13 @@ final class CommitTest {
   }
 
   @Test
-  void aStreamingTableThatWasDroppedWithoutANextOriginIsStillFollowedFromAbove() {
-    String stored = "{\"uuid\": \"%s\", \"buckets\": 4}".formatted(UUID.randomUUID());
-    assertThat(Json.read(stored.getBytes(UTF_8), Head.Dropped.class).originOfSuccessor())
-        .isEqualTo(10_000_000_000L);
-  }
-
-  @Test
   void aTableStartsAboveAllEarlierOnesEachTimeThatItsHeadIsGivenUp() {
     TestCluster cluster = new TestCluster(1, 1);
     long end = cluster.commit(0, cluster.create(1)).getFirst();
     for (long generation : List.of(10_000L, 20_000L)) {
       String head =
           """
-          {"format": 5, "counter": %d, "nonce": "", "generation": %d, "imports": {},
+          {"format": 6, "counter": %d, "nonce": "", "generation": %d, "imports": {},
            "applied": {"count": 0, "latest": []}}"""
               .formatted(generation * 10_000_000, generation);
       cluster.store.putNow("catalog/tables/fleet/events", head.getBytes(UTF_8));

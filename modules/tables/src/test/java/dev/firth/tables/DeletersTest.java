@@ -117,24 +117,6 @@ final class DeletersTest {
     assertThat(cluster.store.keys("tables/")).doesNotContainAnyElementsOf(loaded);
   }
 
-  /** Its collector set a due time once it had seen the table gone. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anEarlierReleasesPurgeIsCarriedOutOnlyIfItWasDue(boolean due) {
-    StreamTable table = cluster.create(1);
-    cluster.trickle(table, 2);
-    drop(false);
-    Map<String, Object> record =
-        new HashMap<>(Map.of("format", 1, "table", table.ref(), "deadline", 1));
-    record.put("due_ms", due ? cluster.loop.wallMs() : null);
-    cluster.store.putNow(Keys.PURGES + "earlier", Json.write(record));
-    restart();
-    cluster.loop.advance(4 * GRACE_MS);
-
-    assertThat(cluster.store.keys(table.dataPrefix())).hasSize(due ? 0 : 2);
-    assertThat(cluster.store.keys(Keys.PURGES)).isEmpty();
-  }
-
   private int drop(boolean purge) {
     List<String> path = List.of("v1", "namespaces", "fleet", "tables", "events");
     Map<String, String> query = Map.of("purgeRequested", Boolean.toString(purge));

@@ -11,6 +11,7 @@ import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.store.Storage;
 import dev.firth.tables.assembly.Tables;
+import dev.firth.tables.head.Heads;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -53,7 +54,8 @@ final class TestNode implements Peers, Owners {
             this,
             Map.of("s3.region", "here"),
             cluster.memoryBytes,
-            cluster.graceMs);
+            cluster.graceMs,
+            Heads.Migrator.NONE);
   }
 
   ApiResponse call(String method, String path, Object body) {

@@ -120,7 +120,7 @@ final class Adoption {
                 .thenCompose(
                     _ -> {
                       nextLoads.remove(table);
-                      return context.streams().loadToOwn(table);
+                      return context.streams().load(table);
                     }));
   }
 

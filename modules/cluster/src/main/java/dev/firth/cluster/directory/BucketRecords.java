@@ -1,23 +1,17 @@
 package dev.firth.cluster.directory;
 
-import static dev.firth.store.DamagedException.onDamage;
-import static java.util.stream.Collectors.toSet;
-
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.Records;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.log.Tail;
 import dev.firth.ids.IdSnapshot;
-import dev.firth.runtime.Batched;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Feature;
-import dev.firth.store.Listed;
 import dev.firth.store.Marks;
-import dev.firth.store.Storage;
 import dev.firth.store.Stored;
 import dev.firth.tables.Evidence;
 import dev.firth.tables.StreamTable;
@@ -26,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -126,33 +119,6 @@ public final class BucketRecords {
         .orElseGet(() -> context.storage().marks().read(key(read.table(), read.bucket())))
         .thenCompose(mark -> context.storage().marks().raise(mark, read.record().epoch()))
         .thenCompose(epoch -> atLeast(read, epoch))
-        .thenAccept(_ -> {});
-  }
-
-  /** Gives a mark to every record that has none, as releases up to 0.2.0 left them. */
-  public CompletableFuture<Void> markAll() {
-    Storage storage = context.storage();
-    return Futures.both(
-        storage.list(PREFIX),
-        storage.list(Marks.PREFIX + PREFIX),
-        (records, marks) -> {
-          Set<String> marked = marks.stream().map(Listed::key).collect(toSet());
-          List<String> unmarked =
-              records.stream()
-                  .map(Listed::key)
-                  .filter(key -> !marked.contains(Marks.PREFIX + key))
-                  .toList();
-          return Batched.each(unmarked, Batched.RECORDS, this::markAsFound);
-        });
-  }
-
-  private CompletableFuture<Void> markAsFound(String key) {
-    return context
-        .storage()
-        .get(key)
-        .thenApply(found -> Stored.require(key, found, BucketRecord.class).value().epoch())
-        .exceptionallyCompose(onDamage(() -> CompletableFuture.completedFuture(1L)))
-        .thenCompose(epoch -> context.storage().marks().raise(Marks.Mark.unraised(key), epoch))
         .thenAccept(_ -> {});
   }
 

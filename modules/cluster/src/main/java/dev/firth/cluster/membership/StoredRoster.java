@@ -73,16 +73,20 @@ public final class StoredRoster {
     }
   }
 
+  private static final int MOST_NAMED = 10;
+
   private static final Body NONE = new Body(Level.LOWEST, 0, "", List.of(), false);
 
   private final Context context;
   private final Storage storage;
   private final Roster roster;
+  private final Upgrade upgrade;
   private final Set<Member> enrolling = new HashSet<>();
   private Optional<Blob> blob = Optional.empty();
   private Body body = NONE;
 
-  public StoredRoster(Context context, Roster roster) {
+  public StoredRoster(Context context, Roster roster, Upgrade upgrade) {
+    this.upgrade = upgrade;
     this.context = context;
     this.storage = context.storage();
     this.roster = roster;
@@ -160,7 +164,7 @@ public final class StoredRoster {
               if (wanted <= level()) {
                 return context.level().raise(level());
               }
-              Upgrade.requireAllReach(wanted, all);
+              requireAllReach(wanted, all);
               return write(wanted, body.members(), false).thenCompose(_ -> raiseLevel());
             });
   }
@@ -244,10 +248,28 @@ public final class StoredRoster {
     Body from = body;
 
     CompletableFuture<Void> step =
-        from.upgrading()
-            ? Upgrade.fence(context, from.members())
-            : Upgrade.requireStopped(context, from.members());
+        from.upgrading() ? upgrade.migrate(from.members()) : upgrade.requireStopped(from.members());
     return step.thenCompose(_ -> write(level(), from.members(), !from.upgrading()));
+  }
+
+  /** Fails unless every member can run at this level. */
+  private static void requireAllReach(int level, List<Member> members) {
+    List<String> behind =
+        members.stream()
+            .filter(m -> m.highestLevel() < level)
+            .map(Member::name)
+            .distinct()
+            .toList();
+    if (!behind.isEmpty()) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          ("The release of %s%s cannot run at level %d. Restart every node with the new release."
+                  + " One that has stopped counts until its rows are committed.")
+              .formatted(
+                  String.join(", ", behind.stream().limit(MOST_NAMED).toList()),
+                  behind.size() > MOST_NAMED ? " and others" : "",
+                  level));
+    }
   }
 
   private boolean joined() {

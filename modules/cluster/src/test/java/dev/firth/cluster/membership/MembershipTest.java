@@ -147,7 +147,7 @@ class MembershipTest {
     Context context = Fixtures.context(loop, store, id, new DirectPeers("http://" + id));
     Heartbeat heartbeat = new Heartbeat(context, loop, store, new ClusterClock(loop));
     Roster roster = new Roster(context);
-    StoredRoster stored = new StoredRoster(context, roster);
+    StoredRoster stored = new StoredRoster(context, roster, new NoUpgrade());
     Health health =
         new Health(context, roster, heartbeat, new StallMeter(loop, false), new ClusterClock(loop));
     context.life().every(100, () -> health.report(Progress.START, true, 0));
@@ -190,6 +190,18 @@ class MembershipTest {
     @Override
     public void forward(String to, Request request, Consumer<Answer> callback) {
       throw new UnsupportedOperationException();
+    }
+  }
+
+  private static final class NoUpgrade implements Upgrade {
+    @Override
+    public CompletableFuture<Void> requireStopped(List<Member> members) {
+      throw new AssertionError("The store is new");
+    }
+
+    @Override
+    public CompletableFuture<Void> migrate(List<Member> members) {
+      throw new AssertionError("The store is new");
     }
   }
 }

@@ -25,7 +25,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -44,46 +43,17 @@ public final class FileRecords {
   private final Storage storage;
   private final String folder;
 
-  /** Where releases up to 0.4.0 kept the records. */
-  private final String oldFolder;
-
   public FileRecords(Loop loop, Storage storage, UUID table) {
     this.loop = loop;
     this.storage = storage;
     this.folder = Keys.records(table) + "_loaded/";
-    this.oldFolder = Keys.table(table) + "_loaded/";
   }
 
   public CompletableFuture<FileRecord> read(String key) {
     return storage
         .get(key)
         .thenApply(blob -> blob.orElseThrow(() -> DamagedException.missing(key)))
-        .thenCompose(blob -> parse(key, blob))
-        .thenCompose(
-            record ->
-                key.startsWith(oldFolder)
-                    ? copyOldRuns(record).thenApply(_ -> record)
-                    : completedFuture(record));
-  }
-
-  private CompletableFuture<Void> copyOldRuns(FileRecord record) {
-    return storage
-        .list(folder)
-        .thenApply(listed -> listed.stream().map(Listed::key).collect(Collectors.toSet()))
-        .thenCompose(
-            present ->
-                Batched.each(
-                    record.runs().stream()
-                        .filter(run -> !present.contains(folder + run.name()))
-                        .toList(),
-                    1,
-                    run ->
-                        blocks(oldFolder, run)
-                            .thenCompose(
-                                blocks ->
-                                    storage.put(
-                                        folder + run.name(),
-                                        Unpooled.wrappedBuffer(blocks.toArray(byte[][]::new))))));
+        .thenCompose(blob -> parse(key, blob));
   }
 
   /** Answers with its key. */
@@ -126,7 +96,7 @@ public final class FileRecords {
                     places,
                     BLOCKS_AT_ONCE,
                     place ->
-                        block(folder, place.run(), place.block())
+                        block(place.run(), place.block())
                             .thenCompose(
                                 bytes ->
                                     loop.serve(
@@ -164,7 +134,7 @@ public final class FileRecords {
       merged.addFirst(kept.removeLast());
     }
     String name = name(record, ".run");
-    return Batched.flatMap(merged, Batched.RECORDS, run -> blocks(folder, run))
+    return Batched.flatMap(merged, Batched.RECORDS, run -> blocks(run))
         .thenCompose(blocks -> loop.serve(() -> encode(name, blocks, files)))
         .thenCompose(
             encoded -> {
@@ -178,10 +148,8 @@ public final class FileRecords {
   public CompletableFuture<Void> collect(String key, FileRecord record) {
     Set<String> needed = new HashSet<>(Set.of(key));
     record.runs().forEach(run -> needed.add(folder + run.name()));
-    return Batched.flatMap(
-            key.startsWith(oldFolder) ? List.of(folder) : List.of(folder, oldFolder),
-            Batched.RECORDS,
-            storage::list)
+    return storage
+        .list(folder)
         .thenCompose(
             listed ->
                 storage.delete(
@@ -197,7 +165,8 @@ public final class FileRecords {
    * run, which reading drops. A corrupt record is deleted.
    */
   public CompletableFuture<Void> forgetNames() {
-    return Batched.flatMap(List.of(folder, oldFolder), Batched.RECORDS, storage::list)
+    return storage
+        .list(folder)
         .thenApply(
             all -> all.stream().map(Listed::key).filter(key -> key.endsWith(".json")).toList())
         .thenCompose(keys -> Batched.each(keys, 1, this::forgetNames));
@@ -262,13 +231,13 @@ public final class FileRecords {
     return Run.encode(name, hashes);
   }
 
-  private CompletableFuture<List<byte[]>> blocks(String from, Run run) {
+  private CompletableFuture<List<byte[]>> blocks(Run run) {
     return Futures.map(
-        IntStream.range(0, run.blocks().size()).boxed().toList(), block -> block(from, run, block));
+        IntStream.range(0, run.blocks().size()).boxed().toList(), block -> block(run, block));
   }
 
-  private CompletableFuture<byte[]> block(String from, Run run, int block) {
-    String key = from + run.name();
+  private CompletableFuture<byte[]> block(Run run, int block) {
+    String key = folder + run.name();
     return storage
         .getRange(key, (long) block * Run.BLOCK_BYTES, run.length(block))
         .thenApply(

@@ -74,9 +74,10 @@ public final class Tables {
       Owners owners,
       Map<String, String> readerConfig,
       long memoryBytes,
-      long graceMs) {
+      long graceMs,
+      Heads.Migrator migrator) {
     long answerBytes = memoryBytes / 8;
-    Heads heads = new Heads(loop, storage, memoryBytes - answerBytes);
+    Heads heads = new Heads(loop, storage, memoryBytes - answerBytes, migrator);
     context =
         new Context(
             loop,

@@ -116,7 +116,6 @@ final class Draft {
           case Change.MarkErasure mark -> require(mark.table()).markErasure(mark);
           case Change.FenceErasures fence -> require(fence.table()).fenceErasures();
           case Change.SealErasure seal -> require(seal.table()).sealErasure(seal);
-          case Change.SealEarlierErasure seal -> require(seal.table()).sealEarlierErasure(seal);
           case Change.EraseHistory erase -> {
             require(erase.table()).eraseHistory(erase);
             yield fence(erase.table());
@@ -228,7 +227,7 @@ final class Draft {
     if (table != null || generation != create.generation()) {
       throw Refusals.taken(name, table != null && table.reserved());
     }
-    long origin = dropped == null ? Progress.originAfter(generation) : dropped.originOfSuccessor();
+    long origin = dropped == null ? Progress.originAfter(generation) : dropped.nextOrigin();
     table = new TableDraft(uploads, nowMs, name, metadata, reserved, origin);
     dropped = null;
     generation++;

@@ -12,7 +12,6 @@ import dev.firth.tables.Membership;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.StreamTables;
 import dev.firth.tables.head.Floor;
-import dev.firth.tables.head.HeadUpgrade;
 import dev.firth.tables.head.Heads;
 import dev.firth.tables.head.MetadataReadLimiter;
 import dev.firth.tables.head.StoredHead;
@@ -37,7 +36,6 @@ public final class Streams implements StreamTables {
   private final Membership owners;
   private final Commits commits;
   private final CompactionPauses pauses;
-  private final HeadUpgrade upgrade;
   private final Set<UUID> met = new HashSet<>();
 
   /** For each table, the counter of the latest definition that this node has handed out. */
@@ -48,12 +46,6 @@ public final class Streams implements StreamTables {
     this.heads = context.heads();
     this.owners = context.owners();
     this.commits = commits;
-    this.upgrade = new HeadUpgrade(context.loop(), context.storage(), heads);
-  }
-
-  @Override
-  public CompletableFuture<Void> upgradeHeads() {
-    return upgrade.run();
   }
 
   @Override
@@ -71,16 +63,6 @@ public final class Streams implements StreamTables {
   @Override
   public CompletableFuture<Optional<StreamTable>> load(TableRef table) {
     return read(table.name(), heads.forWrites()).thenCompose(stored -> view(table, stored.head()));
-  }
-
-  @Override
-  public CompletableFuture<Optional<StreamTable>> loadToOwn(TableRef table) {
-    return read(table.name(), heads.forWrites())
-        .thenCompose(
-            stored ->
-                stored.head().format() == Head.FORMAT
-                    ? view(table, stored.head())
-                    : upgrade.tryOnce(table.name(), stored).thenCompose(_ -> loadToOwn(table)));
   }
 
   @Override

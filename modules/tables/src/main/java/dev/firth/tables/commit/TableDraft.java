@@ -284,17 +284,6 @@ final class TableDraft {
     return true;
   }
 
-  /** Tells whether that was still to be done. */
-  boolean sealEarlierErasure(Change.SealEarlierErasure seal) {
-    ErasureMark mark = erasures.get(seal.id());
-    if (mark == null || mark.rollbacks() == null) {
-      return false;
-    }
-    erasures.put(seal.id(), mark.withSeal(seal.sequence()));
-    breakCrossedSeals(history.metadata());
-    return true;
-  }
-
   void eraseHistory(Change.EraseHistory erase) {
     Metadata before = history.metadata();
     HistoryCut cut = new HistoryCut(before, erase.first());

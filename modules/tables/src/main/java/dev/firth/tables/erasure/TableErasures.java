@@ -73,11 +73,6 @@ public final class TableErasures {
     return submit(table, new Change.SealErasure(table.uuid(), id, arrivals));
   }
 
-  /** See {@link Change.SealEarlierErasure}. */
-  public CompletableFuture<Void> sealEarlier(TableRef table, String id, long sequence) {
-    return submit(table, new Change.SealEarlierErasure(table.uuid(), id, sequence));
-  }
-
   /** The tags, branches and staged writes that {@link #expireBefore} would need force for. */
   public CompletableFuture<List<String>> holdersBefore(TableRef table, long sequence) {
     return load(table)

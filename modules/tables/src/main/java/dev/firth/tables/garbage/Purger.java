@@ -16,12 +16,9 @@ import dev.firth.tables.iceberg.Keys;
 import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Deletes the files of tables that were dropped with a purge, after the grace period. */
 final class Purger {
-  private static final Logger LOG = LoggerFactory.getLogger(Purger.class);
 
   private final Context context;
   private final Commits commits;
@@ -75,16 +72,9 @@ final class Purger {
       return Futures.done();
     }
     if (!purge.standsIn(head)) {
-      if (purge.id() == null && head.deletesIn().noneMatch(table.uuid()::equals)) {
-        String folder = storage.uri(Keys.table(table.uuid()));
-        LOG.warn(
-            "Nothing shows that {} was dropped with a purge. Its files stay in {}",
-            table.name(),
-            folder);
-      }
       return storage.delete(List.of(key));
     }
-    if (purge.id() != null && !purge.seen()) {
+    if (!purge.seen()) {
       return storage
           .put(Keys.PURGES + context.loop().nonce(), Json.write(purge.asSeen()))
           .thenCompose(_ -> storage.delete(List.of(key)));
@@ -92,14 +82,8 @@ final class Purger {
     return aged
         ? deleteAll(Keys.table(table.uuid()))
             .thenCompose(_ -> deleteAll(Keys.records(table.uuid())))
-            .thenCompose(_ -> forget(purge))
+            .thenCompose(_ -> commits.submit(table.name(), new Change.Purged(purge.id())))
             .thenCompose(_ -> storage.delete(List.of(key)))
-        : Futures.done();
-  }
-
-  private CompletableFuture<Void> forget(Purge purge) {
-    return purge.id() instanceof String id
-        ? commits.submit(purge.table().name(), new Change.Purged(id)).thenAccept(_ -> {})
         : Futures.done();
   }
 

@@ -114,7 +114,7 @@ final class Renames {
       return table.progress().nextOrigin();
     }
     return head.dropped() instanceof Head.Dropped last
-        ? last.originOfSuccessor()
+        ? last.nextOrigin()
         : Progress.originAfter(head.generation());
   }
 

@@ -11,7 +11,7 @@ import dev.firth.store.Priority;
 import dev.firth.store.Storage;
 import dev.firth.store.StoredRecord;
 import dev.firth.tables.commit.Context;
-import dev.firth.tables.head.RecordFolder;
+import dev.firth.tables.iceberg.Keys;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
@@ -58,16 +58,16 @@ public final class Leases {
 
   private final Context context;
   private final Storage storage;
-  private final RecordFolder folder;
+  private final String folder;
   private final String named;
   private final String ofTokens;
 
   public Leases(Context context, UUID table) {
     this.context = context;
     this.storage = context.storage().at(Priority.READER);
-    this.folder = new RecordFolder(storage, table, "_consumers/");
-    this.named = folder.prefix() + "name-";
-    this.ofTokens = folder.prefix() + "token-";
+    this.folder = Keys.records(table) + "_consumers/";
+    this.named = folder + "name-";
+    this.ofTokens = folder + "token-";
   }
 
   /** The key of the lease of a consumer that has this name. */
@@ -87,7 +87,7 @@ public final class Leases {
 
   /** The key of the lease that all statements share which delete or update rows. */
   public String keyOfStatements() {
-    return folder.prefix() + "statements";
+    return folder + "statements";
   }
 
   /** Changes a lease, or creates it. Nothing is written if the change leaves it as it is. */
@@ -125,8 +125,8 @@ public final class Leases {
    * table's age limit, and the least recently changed of too many without a name.
    */
   CompletableFuture<List<Lease>> pruneAndRead(long horizonMs) {
-    return folder
-        .list()
+    return storage
+        .list(folder)
         .thenCompose(
             listed -> {
               List<String> live = new ArrayList<>();
@@ -196,13 +196,11 @@ public final class Leases {
 
   /** A read by range skips the checksum, so that a corrupt lease has an ETag and is replaced. */
   private CompletableFuture<Optional<Blob>> read(String key) {
-    return folder.read(key, _ -> storage.getRange(key, 0, MAX_BYTES));
+    return storage.getRange(key, 0, MAX_BYTES);
   }
 
   private CompletableFuture<List<Listed>> listNamed() {
-    return folder
-        .list()
-        .thenApply(all -> all.stream().filter(one -> one.key().startsWith(named)).toList());
+    return storage.list(named);
   }
 
   private static Lease parse(Optional<Blob> found) {
