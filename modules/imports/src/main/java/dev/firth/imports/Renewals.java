@@ -192,7 +192,10 @@ final class Renewals {
       return copier
           .copy(sources, KeptCopies.renewing(prefix, young), new ReportProgress())
           .exceptionallyCompose(
-              error -> check.requireWhole(open, part, record).thenCompose(_ -> failedFuture(error)))
+              error ->
+                  check
+                      .requireWhole(open, part, record)
+                      .thenCompose(_ -> failedFuture(passing(error))))
           .thenApply(
               copies -> {
                 Map<String, String> moved = new HashMap<>();
@@ -218,5 +221,13 @@ final class Renewals {
               storage.put(PartRecord.fileListKey(folder, nonce), Json.write(renewed)),
               (manifest, _) -> manifest.orElseThrow(() -> refusal.gone(oldKey)));
     }
+  }
+
+  /** The failure of a copy whose source has since been found whole. */
+  private static FirthException passing(Throwable error) {
+    return new FirthException(
+        ErrorCode.UNAVAILABLE,
+        "A copy failed. Commit again. " + Futures.cause(error).getMessage(),
+        error);
   }
 }

@@ -5,6 +5,7 @@ import static dev.firth.imports.Jobs.refused;
 import static dev.firth.imports.TestNode.GRACE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.store.Listed;
@@ -12,6 +13,7 @@ import dev.firth.tables.manifest.EntryFormat;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestLayout;
 import dev.firth.tables.manifest.ManifestList;
+import dev.firth.wire.FirthException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +89,18 @@ class OrphanSearchTest {
     held.complete(null);
 
     refused(() -> jobs.loop.await(commit), "no longer on the store");
+  }
+
+  @Test
+  void aFileThatIsAbsentOnlyForAMomentHasTheCommitTriedAgain() {
+    finishAfter(25);
+    node.store.absentSources = 1;
+
+    assertThatThrownBy(() -> node.ask("POST long/commit"))
+        .isInstanceOfSatisfying(FirthException.class, e -> assertThat(e.code().retry()).isTrue());
+    node.ask("POST long/commit");
+
+    assertWholeAndThenTidy();
   }
 
   @Test

@@ -46,6 +46,9 @@ final class UnsteadyStore implements Store {
   /** How many of the next copies never reach the store. */
   int lostCopies;
 
+  /** How many of the next copies are told that their source is absent. */
+  int absentSources;
+
   /** The keys whose reads are refused. */
   Predicate<String> unreadable = _ -> false;
 
@@ -119,7 +122,10 @@ final class UnsteadyStore implements Store {
 
   @Override
   public CompletableFuture<Boolean> copy(String from, String etag, long size, String to) {
-    if (lostCopies > 0) {
+    if (absentSources > 0) {
+      absentSources--;
+      return CompletableFuture.completedFuture(false);
+    } else if (lostCopies > 0) {
       lostCopies--;
       return timingOut(size);
     }
