@@ -110,6 +110,21 @@ def test_an_empty_column_does_not_fix_the_type_of_a_streamed_field(
     assert types(cluster, table, "lidar") == ["double"]
 
 
+def test_a_column_that_once_partitioned_a_stream_stays_narrow(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    cluster.firth(
+        "table", "create", table, "n long, site int", "--key=n", "--partition-by=site", ADD
+    )
+    with cluster.catalog().load_table(table).update_spec() as spec:
+        spec.remove_field("site")
+    pq.write_table(pa.table({"n": [1], "site": [2], "km": [0.5]}), tmp_path / "a.parquet")
+
+    cluster.firth("import", table, str(tmp_path))
+
+    assert types(cluster, table, "site", "km") == ["int", "double"]
+
+
 def test_racing_jobs_each_get_their_column(cluster: DevCluster, table: str, tmp_path: Path) -> None:
     cluster.firth("table", "create", table, "n long", "--key=n", ADD)
     files = [tmp_path / f"{name}.csv" for name in "ab"]

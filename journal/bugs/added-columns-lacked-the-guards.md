@@ -14,4 +14,6 @@
 
 Leaving the empty column out unasked would spare the job its stop. But the columns to skip are options of the job, which a resumed run must repeat.
 
-**Tests:** `test_an_added_column_changes_no_later_value` and `test_an_empty_column_does_not_fix_the_type_of_a_streamed_field`.
+An import also tried to widen a column by which a streaming table had once been partitioned. The catalog refused that, and the new columns with it. Such a column now stays as it is.
+
+**Tests:** `test_an_added_column_changes_no_later_value`, `test_a_column_that_once_partitioned_a_stream_stays_narrow` and `test_an_empty_column_does_not_fix_the_type_of_a_streamed_field`.

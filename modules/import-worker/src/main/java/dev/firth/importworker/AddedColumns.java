@@ -142,8 +142,15 @@ final class AddedColumns {
             && shown instanceof Type.PrimitiveType type
             && !type.equals(column.type)
             && TypeUtil.isPromotionAllowed(column.type, type)
-            && table.metadata().spec().getFieldsBySourceId(column.id).isEmpty();
+            && !partitionsBy(column);
     return wider ? shown : NOTHING;
+  }
+
+  /** Streamed rows may still be committed under an earlier spec. */
+  private boolean partitionsBy(Field column) {
+    TableMetadata now = table.metadata();
+    List<PartitionSpec> specs = table.takesStreams() ? now.specs() : List.of(now.spec());
+    return specs.stream().anyMatch(spec -> !spec.getFieldsBySourceId(column.id).isEmpty());
   }
 
   private void change(UpdateSchema schema, Field column, Type extra) {
