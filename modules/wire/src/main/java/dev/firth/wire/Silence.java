@@ -17,6 +17,7 @@ public final class Silence {
   private long heardAtMs;
   private long pingedAtMs = NO_PING;
   private long roundTripMs;
+  private long nextPingMs = Long.MIN_VALUE;
 
   /** Notes that the sender, which had nothing to wait for, has now. */
   public void begin(long nowMs) {
@@ -32,6 +33,11 @@ public final class Silence {
     begin(nowMs);
   }
 
+  /** Notes a pong to a client, which then spares the node its pings for a while. */
+  public void reassured(long nowMs) {
+    nextPingMs = nowMs + Timeouts.PONG_MS;
+  }
+
   /** Notes how long the connection took to open, which shows how slow its link is. */
   public void opened(long nowMs, long tookMs) {
     begin(nowMs);
@@ -45,7 +51,7 @@ public final class Silence {
     if (pingedAtMs != NO_PING) {
       long allowedMs = Math.min(Math.max(Timeouts.OVERDUE_MS, 2 * roundTripMs), Timeouts.HOLD_MS);
       return nowMs - pingedAtMs >= allowedMs ? Verdict.LEAVE : Verdict.WAIT;
-    } else if (nowMs - heardAtMs >= Timeouts.OVERDUE_MS) {
+    } else if (nowMs - heardAtMs >= Timeouts.OVERDUE_MS && nowMs >= nextPingMs) {
       pingedAtMs = nowMs;
       return Verdict.PING;
     }

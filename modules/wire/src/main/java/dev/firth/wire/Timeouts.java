@@ -24,6 +24,12 @@ public final class Timeouts {
   /** A node that is reading, but has nothing to answer yet, says so this often. */
   public static final long REASSURE_MS = OVERDUE_MS / 2;
 
+  /**
+   * A pong satisfies a client for this long. A full node may have thousands of clients waiting, and
+   * a message a second for each would keep it full.
+   */
+  public static final long PONG_MS = 3 * OVERDUE_MS;
+
   /** The longest that a sender gathers requests for a busy node. An ack is still not overdue. */
   public static final long LINGER_MS = OVERDUE_MS * 3 / 10;
 

@@ -40,6 +40,7 @@ final class FakeTransport implements Transport {
     boolean open;
     boolean closed;
     boolean answersPings = true;
+    int pings;
     private boolean pinged;
 
     FakeLink(String url, Listener listener) {
@@ -81,6 +82,7 @@ final class FakeTransport implements Transport {
 
     @Override
     public void ping() {
+      pings++;
       pinged = true;
     }
 

@@ -166,6 +166,20 @@ class SessionTest {
     assertThat(net.links).containsExactly(link);
     assertThat(link.closed).isFalse();
     assertThat(link.sent).hasSize(before + 1);
+    assertThat(link.pings).isBetween(18, 20);
+  }
+
+  @Test
+  void aNodeThatStopsJustAfterAPongIsLeftWithinFourSeconds() {
+    FakeLink link = connectedTo(A, B);
+    write(route, 100);
+    net.advance(1_100);
+    assertThat(link.pings).isOne();
+
+    link.answersPings = false;
+    net.advance(4_000);
+
+    assertThat(link.closed).isTrue();
   }
 
   @Test

@@ -46,6 +46,7 @@ final class StreamConnection implements Link.Reader {
   private final Admission admission;
   private @Nullable PartialFrame partial;
   private long reassureAtMs;
+  private long reassuredUntilMs = Long.MIN_VALUE;
   private long turnBytes;
   private int turnFrames;
   private boolean pingedThisTurn;
@@ -111,6 +112,14 @@ final class StreamConnection implements Link.Reader {
       answers.send(Frames.PING_TAG, Answer.PONG);
     }
     turnBytes = 0;
+  }
+
+  /** Sends a pong unasked, unless the sender has just been answered, or the last still counts. */
+  void reassure(long nowMs) {
+    if (answers.flushedMs <= nowMs - Timeouts.REASSURE_MS && nowMs >= reassuredUntilMs) {
+      reassuredUntilMs = nowMs + (isPeer ? 0 : Timeouts.PONG_MS - Timeouts.REASSURE_MS);
+      answers.send(Frames.PING_TAG, Answer.PONG);
+    }
   }
 
   private void readFrame(ByteBuf in) {

@@ -98,7 +98,7 @@ class StreamServerTest extends StreamFixture {
   }
 
   @Test
-  void nodeThatIsBehindSaysSoToEveryConnectionOnceASecond() {
+  void nodeThatIsBehindSaysSoToPeersEachSecondAndToClientsEveryThree() {
     ManualLoop thread = new ManualLoop(2);
     StreamServer slow =
         new StreamServer(thread, loop, writes, newIntake(), budget, new WriteStats(loop::wallMs));
@@ -106,19 +106,23 @@ class StreamServerTest extends StreamFixture {
     EmbeddedChannel unread = new EmbeddedChannel();
     slow.accept(read, Caller.UNRESTRICTED, Sender.CLIENT);
     slow.accept(unread, Caller.UNRESTRICTED, Sender.CLIENT);
-    List<Set<Integer>> heard = new ArrayList<>();
+    EmbeddedChannel peer = new EmbeddedChannel();
+    slow.accept(peer, Caller.UNRESTRICTED, Sender.PEER);
+    List<Boolean> clientHeard = new ArrayList<>();
+    List<Boolean> peerHeard = new ArrayList<>();
 
-    for (long turnMs : List.of(0L, 100L, 700L, 700L, 700L)) {
+    for (long turnMs : List.of(0L, 100L, 700L, 700L, 700L, 700L, 700L)) {
       read.writeInbound(frame(1, share("w:1")));
       loop.advance(turnMs);
       thread.advance(0);
       loop.advance(0);
       thread.advance(0);
-      heard.add(answers(unread).keySet());
+      clientHeard.add(answers(unread).containsKey(Frames.PING_TAG));
+      peerHeard.add(answers(peer).containsKey(Frames.PING_TAG));
     }
 
-    Set<Integer> busy = Set.of(Frames.PING_TAG);
-    assertThat(heard).containsExactly(Set.of(), Set.of(), busy, Set.of(), busy);
+    assertThat(peerHeard).containsExactly(false, false, true, false, true, false, true);
+    assertThat(clientHeard).containsExactly(false, false, true, false, false, false, true);
   }
 
   @Test

@@ -131,7 +131,7 @@ final class StreamPort {
     meters.add(forwarded ? Count.BYTES_FROM_PEERS : Count.BYTES_FROM_CLIENTS, bytes);
     thread.charge(Prices.CHECK * copies + bytes * (Prices.CHECK_BYTE + Prices.RECEIVE_BYTE));
     if (readMs + queuedMs > Timeouts.REASSURE_MS && nowMs >= reassureAtMs) {
-      reassureAtMs = nowMs + Timeouts.OVERDUE_MS;
+      reassureAtMs = nowMs + (forwarded ? Timeouts.OVERDUE_MS : Timeouts.PONG_MS);
       sockets.forEach(each -> answer(each, Frames.PING_TAG, Answer.PONG));
     }
     waitingBytes += weight;

@@ -19,7 +19,7 @@ final class LargeFleets {
 
   /** An owner is paused, a committer is killed, and then a tenth of the nodes. */
   static Plan nextFleet(int divisor) {
-    int nodes = 240 / divisor;
+    int nodes = 300 / divisor;
     return new Plan(
         new Site(nodes, Scenario::anySmallMachine, 8, Size.spread(nodes), SCALE, 60_000),
         nextLoad(divisor),
@@ -27,7 +27,7 @@ final class LargeFleets {
         trial -> {
           trial.run(5_000);
           Troubles.pause(trial, trial.ownerOf(trial.hottest()), 30_000);
-          trial.run(20_000);
+          trial.run(15_000);
           Troubles.kill(trial, trial.committerOf(trial.hottest().table));
           trial.run(15_000);
           killAtOnce(trial, nodes / 10);
@@ -37,8 +37,8 @@ final class LargeFleets {
 
   static Plan thousandNodes() {
     return new Plan(
-        new Site(1_000, Scenario::anySmallMachine, 8, Size.spread(240), SCALE, 60_000),
-        nextLoad(1),
+        new Site(1_000, Scenario::anySmallMachine, 8, Size.spread(64), SCALE, 60_000),
+        nextLoad(5),
         Limits.PROMISES,
         trial -> {
           trial.run(5_000);
