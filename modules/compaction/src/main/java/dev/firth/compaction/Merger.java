@@ -305,17 +305,16 @@ public final class Merger {
                     .whenComplete((_, _) -> merge.close()))
         .thenApply(Optional::of)
         .exceptionallyCompose(
-            error -> {
-              if (!(Futures.cause(error) instanceof UnreadableException damaged)) {
-                return CompletableFuture.failedFuture(error);
-              }
-              LOG.warn(
-                  "Cannot compact {} and {} more files",
-                  first.location(),
-                  inputs.size() - 1,
-                  damaged.getCause());
-              return completedFuture(Optional.empty());
-            });
+            Futures.catching(
+                UnreadableException.class,
+                damaged -> {
+                  LOG.warn(
+                      "Cannot compact {} and {} more files",
+                      first.location(),
+                      inputs.size() - 1,
+                      damaged.getCause());
+                  return completedFuture(Optional.empty());
+                }));
   }
 
   private CompletableFuture<Void> runToEnd(Merge merge, List<Input> inputs) {

@@ -1,7 +1,5 @@
 package dev.firth.compaction;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import dev.firth.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,12 +20,11 @@ public final class ObstacleException extends RuntimeException {
   public static CompletableFuture<Void> collect(
       CompletableFuture<Void> work, List<String> obstacles) {
     return work.exceptionallyCompose(
-        error -> {
-          if (Futures.cause(error) instanceof ObstacleException obstacle) {
-            obstacles.add(String.valueOf(obstacle.getMessage()));
-            return Futures.done();
-          }
-          return failedFuture(error);
-        });
+        Futures.catching(
+            ObstacleException.class,
+            obstacle -> {
+              obstacles.add(String.valueOf(obstacle.getMessage()));
+              return Futures.done();
+            }));
   }
 }

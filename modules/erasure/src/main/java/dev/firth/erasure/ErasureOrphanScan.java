@@ -3,7 +3,6 @@ package dev.firth.erasure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.compaction.ObstacleException;
 import dev.firth.compaction.Orphans;
@@ -228,18 +227,17 @@ final class ErasureOrphanScan {
             .eraser()
             .holdsAny(object, rows)
             .thenApply(holds -> holds ? key : List.<String>of())
-            .exceptionallyCompose(
-                error ->
-                    Futures.cause(error) instanceof ObstacleException
-                        // It may only have been deleted since it was listed.
-                        ? storage
+            .exceptionallyCompose( // It may only have been deleted since it was listed.
+                Futures.catching(
+                    ObstacleException.class,
+                    _ ->
+                        storage
                             .listPage(object.key(), "")
                             .thenApply(
                                 page -> {
                                   unreadable.addAll(key);
                                   return page.isEmpty() || isTrial(object) ? List.of() : key;
-                                })
-                        : failedFuture(error));
+                                })));
   }
 
   /**

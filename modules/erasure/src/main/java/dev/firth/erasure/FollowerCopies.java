@@ -1,7 +1,6 @@
 package dev.firth.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.compaction.Context;
 import dev.firth.compaction.ObstacleException;
@@ -81,15 +80,14 @@ final class FollowerCopies implements RemovedFiles.Copier {
               return Optional.of(copies);
             })
         .exceptionallyCompose(
-            error -> {
-              if (!(Futures.cause(error) instanceof ObstacleException doubt)) {
-                return failedFuture(error);
-              }
-              LOG.warn(
-                  "Followers of {} will lose old offsets: {}", table.ref(), doubt.getMessage());
-              abandon();
-              return completedFuture(Optional.empty());
-            });
+            Futures.catching(
+                ObstacleException.class,
+                doubt -> {
+                  LOG.warn(
+                      "Followers of {} will lose old offsets: {}", table.ref(), doubt.getMessage());
+                  abandon();
+                  return completedFuture(Optional.empty());
+                }));
   }
 
   /** Hands the copies to the collector, which spares them if a root names them after all. */

@@ -160,10 +160,7 @@ final class LatestUpkeep {
                 : fold(source, listing, kept.fileBytes(), found.get())
                     // The obstacle may lie in the last version's own files.
                     .exceptionallyCompose(
-                        error ->
-                            Futures.cause(error) instanceof ObstacleException
-                                ? rebuild(source, listing)
-                                : failedFuture(error)));
+                        Futures.catching(ObstacleException.class, _ -> rebuild(source, listing))));
   }
 
   private CompletableFuture<Void> rebuild(Source source, SourceFiles listing) {

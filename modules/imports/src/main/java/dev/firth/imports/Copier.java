@@ -146,26 +146,27 @@ final class Copier {
               return to;
             })
         .exceptionallyCompose(
-            error -> {
-              if (!(Futures.cause(error) instanceof StoreException e)) {
-                return failedFuture(error);
-              }
-              if (!e.retry() || failed + 1 == TRIES || throttled + 1 == THROTTLED_TRIES) {
-                throw new FirthException(
-                    ErrorCode.UNAVAILABLE,
-                    "The store failed to copy %s to %s: %s".formatted(uri, to, e.getMessage()));
-              }
-              if (e.throttled()) {
-                return loop.sleep(loop.random().nextLong(LOOK_EVERY_MS))
-                    .thenCompose(_ -> copy(file, kept, failed, throttled + 1));
-              }
-              long failedMs = loop.nowMs();
-              return loop.sleep(FIRST_PAUSE_MS << failed)
-                  .thenCompose(_ -> lands(to, failedMs, Math.min(failedMs - begunMs, QUIET_MS)))
-                  .thenCompose(
-                      there ->
-                          there ? completedFuture(to) : copy(file, kept, failed + 1, throttled));
-            });
+            Futures.catching(
+                StoreException.class,
+                e -> {
+                  if (!e.retry() || failed + 1 == TRIES || throttled + 1 == THROTTLED_TRIES) {
+                    throw new FirthException(
+                        ErrorCode.UNAVAILABLE,
+                        "The store failed to copy %s to %s: %s".formatted(uri, to, e.getMessage()));
+                  }
+                  if (e.throttled()) {
+                    return loop.sleep(loop.random().nextLong(LOOK_EVERY_MS))
+                        .thenCompose(_ -> copy(file, kept, failed, throttled + 1));
+                  }
+                  long failedMs = loop.nowMs();
+                  return loop.sleep(FIRST_PAUSE_MS << failed)
+                      .thenCompose(_ -> lands(to, failedMs, Math.min(failedMs - begunMs, QUIET_MS)))
+                      .thenCompose(
+                          there ->
+                              there
+                                  ? completedFuture(to)
+                                  : copy(file, kept, failed + 1, throttled));
+                }));
   }
 
   /**

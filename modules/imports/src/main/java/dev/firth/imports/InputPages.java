@@ -108,15 +108,16 @@ final class InputPages {
     return page(inputs, page)
         .thenCompose(array -> loop.serve(() -> SourceFile.inInputs(array)))
         .exceptionallyCompose(
-            error ->
-                Futures.cause(error) instanceof FirthException e && e.code() == ErrorCode.NOT_FOUND
-                    ? storage
+            Futures.catching(
+                ErrorCode.NOT_FOUND,
+                _ ->
+                    storage
                         .get(key)
                         .thenApply(found -> found.orElseThrow(() -> DamagedException.missing(key)))
                         .thenCompose(
                             blob ->
-                                loop.serve(() -> Versioned.parse(key, blob, Erased.class).files()))
-                    : failedFuture(error));
+                                loop.serve(
+                                    () -> Versioned.parse(key, blob, Erased.class).files()))));
   }
 
   /** Stores what a rollback needs of a page that an erasure is about to delete. */

@@ -1,7 +1,6 @@
 package dev.firth.imports;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Batched;
@@ -48,11 +47,7 @@ final class PlanlessImports {
                                 begun
                                     ? records.findPlan(id).thenApply(Optional::isEmpty)
                                     : completedFuture(false)))
-        .exceptionallyCompose(
-            error ->
-                Futures.cause(error) instanceof DamagedException
-                    ? completedFuture(true)
-                    : failedFuture(error));
+        .exceptionallyCompose(Futures.catching(DamagedException.class, _ -> completedFuture(true)));
   }
 
   /** The mark stays in the head, which keeps the ID from being used again. */

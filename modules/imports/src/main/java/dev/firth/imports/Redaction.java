@@ -1,7 +1,6 @@
 package dev.firth.imports;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.imports.loaded.FileRecords;
 import dev.firth.runtime.Batched;
@@ -150,10 +149,7 @@ public final class Redaction {
               .thenApply(
                   found -> found.filter(o -> o.mark().table().equals(table.uuid())).isPresent())
               .exceptionallyCompose(
-                  error ->
-                      Futures.cause(error) instanceof DamagedException
-                          ? completedFuture(false)
-                          : failedFuture(error));
+                  Futures.catching(DamagedException.class, _ -> completedFuture(false)));
     } else if (settled) {
       return completedFuture(true);
     }
@@ -235,8 +231,6 @@ public final class Redaction {
 
   private static CompletableFuture<Void> onDamage(
       CompletableFuture<Void> work, Supplier<CompletableFuture<Void>> instead) {
-    return work.exceptionallyCompose(
-        error ->
-            Futures.cause(error) instanceof DamagedException ? instead.get() : failedFuture(error));
+    return work.exceptionallyCompose(Futures.catching(DamagedException.class, _ -> instead.get()));
   }
 }

@@ -302,9 +302,7 @@ public final class Node {
                 })
         // A file whose writer cannot be looked up is left alone.
         .exceptionallyCompose(
-            error ->
-                Futures.cause(error) instanceof DamagedException
-                    ? CompletableFuture.completedFuture(Standing.LIVE)
-                    : CompletableFuture.failedFuture(error));
+            Futures.catching(
+                DamagedException.class, _ -> CompletableFuture.completedFuture(Standing.LIVE)));
   }
 }

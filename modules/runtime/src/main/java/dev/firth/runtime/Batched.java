@@ -30,6 +30,17 @@ public final class Batched {
     return done.thenApply(_ -> all);
   }
 
+  public static <A, T> CompletableFuture<List<T>> map(
+      Collection<A> items, int width, Function<A, CompletableFuture<T>> action) {
+    return flatMap(items, width, item -> action.apply(item).thenApply(List::of));
+  }
+
+  public static <A> CompletableFuture<List<A>> filter(
+      Collection<A> items, int width, Function<A, CompletableFuture<Boolean>> test) {
+    return flatMap(
+        items, width, item -> test.apply(item).thenApply(kept -> kept ? List.of(item) : List.of()));
+  }
+
   public static <A> CompletableFuture<Void> each(
       Collection<A> items, int width, Function<A, CompletableFuture<Void>> action) {
     return flatMap(items, width, item -> action.apply(item).thenApply(_ -> List.of()))

@@ -87,6 +87,23 @@ public final class Futures {
     return result;
   }
 
+  /** For {@code exceptionallyCompose}: handles failures of one type, and passes the others on. */
+  public static <E extends Throwable, T> Function<Throwable, CompletableFuture<T>> catching(
+      Class<E> type, Function<E, CompletableFuture<T>> handler) {
+    return error ->
+        type.isInstance(cause(error))
+            ? handler.apply(type.cast(cause(error)))
+            : CompletableFuture.failedFuture(error);
+  }
+
+  /** The same for the failures with one code. */
+  public static <T> Function<Throwable, CompletableFuture<T>> catching(
+      ErrorCode code, Function<FirthException, CompletableFuture<T>> handler) {
+    return catching(
+        FirthException.class,
+        e -> e.code() == code ? handler.apply(e) : CompletableFuture.failedFuture(e));
+  }
+
   /** Gives {@code to} the outcome of {@code from}. */
   public static <T> void pipe(CompletableFuture<T> from, CompletableFuture<T> to) {
     on(from, to::complete, to::completeExceptionally);

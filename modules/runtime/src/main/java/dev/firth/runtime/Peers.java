@@ -40,6 +40,22 @@ public interface Peers {
   /** Registers the handler of an operation, replacing any other. It runs on the loop. */
   void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler);
 
+  /** As {@link #serve}, for a request and an answer in JSON. */
+  default <A> void serveJson(
+      String operation, Class<A> type, Function<A, CompletableFuture<?>> handler) {
+    serve(operation, request -> handler.apply(Json.read(request, type)).thenApply(Json::write));
+  }
+
+  /** As {@link #serve}, for a message in JSON that has no answer. */
+  default <A> void listen(String operation, Class<A> type, Consumer<A> handler) {
+    serve(
+        operation,
+        request -> {
+          handler.accept(Json.read(request, type));
+          return CompletableFuture.completedFuture(new byte[0]);
+        });
+  }
+
   /**
    * Passes an ask or a detached share to a node that must not forward it again. Requests for one
    * node arrive in the order sent. The callback runs once, with {@link ErrorCode#UNAVAILABLE} if

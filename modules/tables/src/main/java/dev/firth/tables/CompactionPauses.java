@@ -28,10 +28,7 @@ public final class CompactionPauses {
   public CompactionPauses(Peers peers, Membership owners) {
     this.peers = peers;
     this.owners = owners;
-    peers.serve(
-        FLUSHED,
-        request ->
-            completedFuture(Json.write(pauseMs.applyAsLong(Json.read(request, Flushed.class)))));
+    peers.serveJson(FLUSHED, Flushed.class, it -> completedFuture(pauseMs.applyAsLong(it)));
   }
 
   /** Sets how this node answers for the tables that it compacts. */

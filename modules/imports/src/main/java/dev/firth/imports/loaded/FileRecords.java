@@ -183,10 +183,7 @@ public final class FileRecords {
                         .thenCompose(
                             record -> storage.touch(key, Checksums.add(Json.write(record)))))
         .exceptionallyCompose(
-            error ->
-                Futures.cause(error) instanceof DamagedException
-                    ? storage.delete(List.of(key))
-                    : CompletableFuture.failedFuture(error));
+            Futures.catching(DamagedException.class, _ -> storage.delete(List.of(key))));
   }
 
   private String rebuiltKey(Imported head) {

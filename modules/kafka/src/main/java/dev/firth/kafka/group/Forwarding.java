@@ -70,12 +70,12 @@ final class Forwarding {
       Member coordinator, Sender sender, Call call, Messages.Part part) {
     return send(coordinator, sender, call.caller(), part, Time.UNKNOWN)
         .exceptionallyCompose(
-            failure ->
-                Futures.cause(failure) instanceof StaleConnectionException
-                    ? whenOpened(call.session(), coordinator)
+            Futures.catching(
+                StaleConnectionException.class,
+                _ ->
+                    whenOpened(call.session(), coordinator)
                         .thenCompose(
-                            opened -> send(coordinator, sender, call.caller(), part, opened))
-                    : CompletableFuture.failedFuture(failure));
+                            opened -> send(coordinator, sender, call.caller(), part, opened))));
   }
 
   /** The age is read after the clock, so any delay makes the result earlier, which is safe. */

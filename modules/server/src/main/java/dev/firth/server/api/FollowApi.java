@@ -174,14 +174,13 @@ final class FollowApi {
         .thenApply(cached -> requireUuid(cached, uuid, ErrorCode.STALE_TABLE))
         .thenCompose(read)
         .exceptionallyCompose(
-            error ->
-                Futures.cause(error) instanceof FirthException e
-                        && e.code() == ErrorCode.STALE_TABLE
-                    ? reader
+            Futures.catching(
+                ErrorCode.STALE_TABLE,
+                _ ->
+                    reader
                         .table(name)
                         .thenApply(fresh -> requireUuid(fresh, uuid, ErrorCode.NOT_FOUND))
-                        .thenCompose(read)
-                    : failedFuture(error));
+                        .thenCompose(read)));
   }
 
   /** Fails if a restore has undone any row that the follower has read. */

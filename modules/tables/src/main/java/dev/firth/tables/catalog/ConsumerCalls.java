@@ -168,7 +168,7 @@ final class ConsumerCalls {
 
   private CompletableFuture<Head.Table> table(TableName name, ApiRequest request) {
     request.access().require(Access.Scope.READ, name);
-    return context.heads().read(name).thenApply(stored -> TableCalls.visible(name, stored.head()));
+    return context.heads().head(name).thenApply(head -> TableCalls.visible(name, head));
   }
 
   private static long snapshotId(ApiRequest request) {

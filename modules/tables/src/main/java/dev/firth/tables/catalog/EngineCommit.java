@@ -13,7 +13,6 @@ import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Rebase;
 import dev.firth.tables.commit.Splice;
-import dev.firth.tables.head.StoredHead;
 import dev.firth.tables.history.Thinner;
 import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.wire.ErrorCode;
@@ -113,7 +112,7 @@ final class EngineCommit {
   }
 
   private CompletableFuture<Head> read() {
-    return context.heads().read(name).thenApply(StoredHead::head);
+    return context.heads().head(name);
   }
 
   private CompletableFuture<Head> attempt(Head head) {

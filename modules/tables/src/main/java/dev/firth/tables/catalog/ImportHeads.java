@@ -54,7 +54,7 @@ public final class ImportHeads implements ImportTables {
 
   @Override
   public CompletableFuture<Target> read(TableName name) {
-    return context.heads().read(name).thenCompose(stored -> target(name, stored.head()));
+    return context.heads().head(name).thenCompose(head -> target(name, head));
   }
 
   @Override
@@ -68,10 +68,7 @@ public final class ImportHeads implements ImportTables {
         .require(name.namespace())
         .thenApply(_ -> true)
         .exceptionallyCompose(
-            error ->
-                Futures.cause(error) instanceof NoSuchNamespaceException
-                    ? completedFuture(false)
-                    : failedFuture(error));
+            Futures.catching(NoSuchNamespaceException.class, _ -> completedFuture(false)));
   }
 
   @Override

@@ -53,8 +53,8 @@ record LatestLoads(Context context, LatestTables tables) {
     CompletableFuture<ApiResponse> latest = onLatest.apply(source);
     return context
         .heads()
-        .read(name)
-        .thenApply(stored -> stored.head().table() != null || stored.head().view() != null)
+        .head(name)
+        .thenApply(head -> head.table() != null || head.view() != null)
         .thenCompose(taken -> taken ? onTable.apply(name, request) : latest);
   }
 
@@ -63,7 +63,7 @@ record LatestLoads(Context context, LatestTables tables) {
   }
 
   private CompletableFuture<ApiResponse> load(TableName source, long untilMs) {
-    return context.heads().read(source).thenCompose(stored -> load(source, stored.head(), untilMs));
+    return context.heads().head(source).thenCompose(head -> load(source, head, untilMs));
   }
 
   private CompletableFuture<ApiResponse> load(TableName source, Head head, long untilMs) {

@@ -203,13 +203,10 @@ final class Namespaces {
             })
         .thenCompose(
             sizes ->
-                Batched.flatMap(
-                    sizes.entrySet(),
+                Batched.filter(
+                    sizes.keySet(),
                     Batched.RECORDS,
-                    one ->
-                        listed
-                            .run(one.getValue(), () -> exists(one.getKey()))
-                            .thenApply(exists -> exists ? List.of(one.getKey()) : List.of())))
+                    name -> listed.run(sizes.getOrDefault(name, 0L), () -> exists(name))))
         .thenApply(names -> names.stream().map(name -> childOf(prefix, name)).distinct().toList());
   }
 
@@ -301,10 +298,7 @@ final class Namespaces {
 
   private static <T> CompletableFuture<T> orIfDamaged(CompletableFuture<T> read, T instead) {
     return read.exceptionallyCompose(
-        error ->
-            Futures.cause(error) instanceof DamagedException
-                ? completedFuture(instead)
-                : failedFuture(error));
+        Futures.catching(DamagedException.class, _ -> completedFuture(instead)));
   }
 
   private CompletableFuture<Void> edit(String name, Edit edit) {
@@ -314,10 +308,7 @@ final class Namespaces {
             .get(Keys.namespace(name))
             .thenCompose(blob -> edit(name, blob, Optional.empty(), edit))
             .exceptionallyCompose(
-                error ->
-                    Futures.cause(error) instanceof DamagedException
-                        ? replaceCorrupt(name, edit)
-                        : failedFuture(error))
+                Futures.catching(DamagedException.class, _ -> replaceCorrupt(name, edit)))
         : failedFuture(missing(name));
   }
 

@@ -107,12 +107,12 @@ final class Statements {
   private CompletableFuture<Void> recordTrinoScan(TableName name, ScanReport report) {
     return context
         .heads()
-        .read(name)
+        .head(name)
         .thenCompose(
-            stored ->
-                sign(TableCalls.visible(name, stored.head()), TrinoHold.Sign.SCAN)
+            head ->
+                sign(TableCalls.visible(name, head), TrinoHold.Sign.SCAN)
                     .map(sign -> commits.submit(name, sign))
-                    .orElseGet(() -> completedFuture(stored.head())))
+                    .orElseGet(() -> completedFuture(head)))
         .thenCompose(
             head ->
                 head.visible()
@@ -166,8 +166,8 @@ final class Statements {
   CompletableFuture<Void> hold(TableName name) {
     return context
         .heads()
-        .read(name)
-        .thenApply(stored -> TableCalls.visible(name, stored.head()))
+        .head(name)
+        .thenApply(head -> TableCalls.visible(name, head))
         .thenCompose(
             table ->
                 table.progress().buckets() == 0
@@ -185,8 +185,8 @@ final class Statements {
   private CompletableFuture<Void> lease(TableName name, long snapshotId) {
     return context
         .heads()
-        .read(name)
-        .thenApply(stored -> TableCalls.visible(name, stored.head()))
+        .head(name)
+        .thenApply(head -> TableCalls.visible(name, head))
         .thenCompose(
             table -> {
               Leases leases = new Leases(context, table.uuid());
@@ -204,8 +204,8 @@ final class Statements {
       TableName name, String application, @Nullable String load, ScanReport report) {
     Heads heads = context.heads();
     return heads
-        .read(name)
-        .thenApply(stored -> TableCalls.visible(name, stored.head()))
+        .head(name)
+        .thenApply(head -> TableCalls.visible(name, head))
         .thenCompose(
             table ->
                 heads

@@ -87,9 +87,8 @@ final class TableCalls {
     request.access().require(Access.Scope.ADMIN, name);
     return context
         .heads()
-        .read(name)
-        .thenApply(
-            stored -> stored.head().visible().orElseThrow(() -> Refusals.noSuchTable(name)).uuid())
+        .head(name)
+        .thenApply(head -> head.visible().orElseThrow(() -> Refusals.noSuchTable(name)).uuid())
         .thenApply(uuid -> ApiResponse.json(200, Map.of("metadata", Map.of("table-uuid", uuid))));
   }
 
@@ -97,8 +96,8 @@ final class TableCalls {
     request.access().require(Access.Scope.READ, name);
     return context
         .heads()
-        .read(name)
-        .thenApply(stored -> visible(name, stored.head()))
+        .head(name)
+        .thenApply(head -> visible(name, head))
         .thenApply(_ -> Bodies.NO_CONTENT);
   }
 
@@ -256,12 +255,9 @@ final class TableCalls {
     }
     return context
         .heads()
-        .read(name)
+        .head(name)
         .thenCompose(
-            stored ->
-                sender.isAnsweredBy(stored.head())
-                    ? created(name, stored.head(), sender)
-                    : failedFuture(error));
+            head -> sender.isAnsweredBy(head) ? created(name, head, sender) : failedFuture(error));
   }
 
   static boolean isConflict(Throwable error) {

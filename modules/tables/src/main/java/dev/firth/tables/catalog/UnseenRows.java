@@ -106,8 +106,7 @@ final class UnseenRows {
             context.heads().checkpoint(name, head),
             (table, checkpoint) ->
                 new UnseenRows(context, statements, head, table, checkpoint, load))
-        .thenCompose(
-            rows -> Batched.flatMap(removals, 1, one -> rows.check(one).thenApply(List::of)))
+        .thenCompose(rows -> Batched.map(removals, 1, one -> rows.check(one)))
         .thenApply(
             verdicts ->
                 verdicts.stream().allMatch(Verdict.COMMIT::equals)

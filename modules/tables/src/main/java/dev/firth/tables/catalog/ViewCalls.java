@@ -66,7 +66,7 @@ final class ViewCalls {
 
   CompletableFuture<ApiResponse> load(TableName name, ApiRequest request) {
     request.access().require(Access.Scope.READ, name);
-    return context.heads().read(name).thenApply(stored -> respond(name, stored.head()));
+    return context.heads().head(name).thenApply(head -> respond(name, head));
   }
 
   CompletableFuture<ApiResponse> create(String namespace, ApiRequest request, Sender sender) {

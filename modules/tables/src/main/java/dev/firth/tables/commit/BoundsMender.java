@@ -73,8 +73,8 @@ public final class BoundsMender {
   private CompletableFuture<Void> attempt(TableName name, int left) {
     return context
         .heads()
-        .read(name)
-        .thenCompose(stored -> attempt(name, stored.head()))
+        .head(name)
+        .thenCompose(head -> attempt(name, head))
         .exceptionallyCompose(
             error ->
                 left > 1

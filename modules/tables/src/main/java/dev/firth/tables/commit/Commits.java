@@ -45,13 +45,8 @@ public final class Commits {
     this.calls = new Calls(context, peers);
     this.waits = new HeadWaits(context, peers);
     calls.serve(Offer.OPERATION, request -> answer(Json.read(request, Offer.class)));
-    peers.serve(
-        Offer.COPY,
-        request -> {
-          Offer copy = Json.read(request, Offer.class);
-          of(copy.table()).local().keep((Change.Flushes) copy.change());
-          return completedFuture(new byte[0]);
-        });
+    peers.listen(
+        Offer.COPY, Offer.class, it -> of(it.table()).local().keep((Change.Flushes) it.change()));
     calls.serve(
         Stragglers.OPERATION,
         request -> {
@@ -62,13 +57,7 @@ public final class Commits {
               .ends(asked.table(), asked.buckets(), asked.cutMs())
               .thenApply(Json::write);
         });
-
-    peers.serve(
-        WATCH,
-        request -> {
-          of(Json.read(request, TableName.class)).local().watch();
-          return completedFuture(new byte[0]);
-        });
+    peers.listen(WATCH, TableName.class, name -> of(name).local().watch());
   }
 
   public HeadWaits waits() {

@@ -50,18 +50,13 @@ public final class DamageNews {
   public DamageNews(Context context, Peers peers) {
     this.context = context;
     this.peers = peers;
-    peers.serve(CHECK, request -> check(Json.read(request, News.class)).thenApply(Json::write));
-    peers.serve(
-        NAME,
-        request -> {
-          for (Finding found : Json.read(request, Others.class).findings()) {
-            context
-                .storage()
-                .damage()
-                .hear(found.table(), new DamagedException(found.key(), found.problem()));
-          }
-          return completedFuture(new byte[0]);
-        });
+    peers.serveJson(CHECK, News.class, this::check);
+    peers.listen(NAME, Others.class, others -> others.findings().forEach(this::hear));
+  }
+
+  private void hear(Finding found) {
+    DamagedException damage = new DamagedException(found.key(), found.problem());
+    context.storage().damage().hear(found.table(), damage);
   }
 
   public void start() {

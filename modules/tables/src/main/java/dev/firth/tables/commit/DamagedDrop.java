@@ -1,7 +1,6 @@
 package dev.firth.tables.commit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.store.DamagedException;
@@ -67,14 +66,13 @@ final class DamagedDrop {
         .thenAccept(Draft::requirePurgeable)
         .thenApply(_ -> true)
         .exceptionallyCompose(
-            error -> {
-              if (!(Futures.cause(error) instanceof DamagedException)) {
-                return failedFuture(error);
-              }
-              String folder = context.storage().uri(Keys.table(table.uuid()));
-              LOG.warn("{} cannot be read, so its drop leaves the files in {}", name, folder);
-              return completedFuture(false);
-            });
+            Futures.catching(
+                DamagedException.class,
+                _ -> {
+                  String folder = context.storage().uri(Keys.table(table.uuid()));
+                  LOG.warn("{} cannot be read, so its drop leaves the files in {}", name, folder);
+                  return completedFuture(false);
+                }));
   }
 
   private CompletableFuture<Head> swap(StoredHead stored, Head.Table table, boolean purge) {

@@ -68,10 +68,8 @@ public final class HeadWaits {
     this.owners = context.owners();
     this.peers = peers;
     heads.observe(this::changed);
-    peers.serve(ASK, request -> answer(Json.read(request, Question.class)).thenApply(Json::write));
-    peers.serve(
-        REPLACED,
-        request -> heads.read(Json.read(request, TableName.class)).thenApply(_ -> new byte[0]));
+    peers.serveJson(ASK, Question.class, this::answer);
+    peers.listen(REPLACED, TableName.class, this::refresh);
   }
 
   /**
@@ -167,7 +165,7 @@ public final class HeadWaits {
     }
     if (known.counter() < question.counter()) {
       // It may be a new committer that has yet to commit, or have forgotten an idle table.
-      Futures.on(heads.read(name), _ -> {}, _ -> {});
+      refresh(name);
     }
     CompletableFuture<Void> news =
         known.counter() > question.counter()
@@ -196,6 +194,11 @@ public final class HeadWaits {
           change.complete(null);
         });
     return change;
+  }
+
+  /** If the read fails, so will that of the node which waits. */
+  private void refresh(TableName name) {
+    Futures.on(Futures.done().thenCompose(_ -> heads.read(name)), _ -> {}, _ -> {});
   }
 
   private void changed(TableName name, Head before, Head after) {

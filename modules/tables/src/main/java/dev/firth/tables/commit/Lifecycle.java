@@ -141,10 +141,9 @@ public final class Lifecycle {
     long startMs = context.loop().nowMs();
     return context
         .heads()
-        .read(name)
+        .head(name)
         .thenCompose(
-            stored -> {
-              Head head = stored.head();
+            head -> {
               if (requestId != null && head.applied().has(requestId)) {
                 return finishDrop(name, head).thenAccept(_ -> {});
               }
@@ -177,10 +176,9 @@ public final class Lifecycle {
     long startMs = context.loop().nowMs();
     return context
         .heads()
-        .read(name)
+        .head(name)
         .thenCompose(
-            stored -> {
-              Head head = stored.head();
+            head -> {
               if (droppable(head, purge)
                   .filter(found -> found.uuid().equals(table.uuid()))
                   .isPresent()) {
@@ -211,10 +209,9 @@ public final class Lifecycle {
         .submit(name, new Change.Drop(once, table, purge))
         // Damage that the committer met comes back as an internal error.
         .exceptionallyCompose(
-            error ->
-                Futures.cause(error) instanceof FirthException e && e.code() == ErrorCode.INTERNAL
-                    ? new DamagedDrop(context, new TableRef(table, name), purge).run()
-                    : failedFuture(error))
+            Futures.catching(
+                ErrorCode.INTERNAL,
+                _ -> new DamagedDrop(context, new TableRef(table, name), purge).run()))
         .thenCompose(next -> finishDrop(name, next))
         .thenAccept(_ -> {});
   }
@@ -249,9 +246,7 @@ public final class Lifecycle {
             _ -> owners.stoppedByDamage(ref, table.progress().buckets(), table.committer()))
         .thenCompose(
             damaged ->
-                damaged
-                    ? new DamagedDrop(context, ref, false).run()
-                    : context.heads().read(name).thenApply(StoredHead::head))
+                damaged ? new DamagedDrop(context, ref, false).run() : context.heads().head(name))
         .thenCompose(next -> saveRows(name, next, untilMs));
   }
 

@@ -81,8 +81,7 @@ final class ManifestCopier {
    */
   CompletableFuture<List<Manifest>> copy(
       List<Manifest> run, Set<String> removed, List<Entries> added, Predicate<DataFile> settled) {
-    return Batched.flatMap(
-            run, Batched.RECORDS, m -> context.heads().bytes(m.uri()).thenApply(List::of))
+    return Batched.map(run, Batched.RECORDS, m -> context.heads().bytes(m.uri()))
         .thenCompose(
             files -> context.loop().background(() -> fill(run, files, removed, added, settled)))
         .thenCompose(builders -> Futures.map(builders, this::store));
@@ -90,7 +89,7 @@ final class ManifestCopier {
 
   /** Writes one manifest in the place of each run. */
   CompletableFuture<Replacement> merge(List<List<Manifest>> runs) {
-    return Batched.flatMap(runs, 1, run -> copy(run, Set.of(), List.of()).thenApply(List::of))
+    return Batched.map(runs, 1, run -> copy(run, Set.of(), List.of()))
         .thenApply(
             merged -> {
               context.counters().add(Counters.Event.MANIFEST_MERGES, merged.size());

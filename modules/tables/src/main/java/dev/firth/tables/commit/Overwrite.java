@@ -89,7 +89,7 @@ public final class Overwrite {
   }
 
   private CompletableFuture<Head> attempt(int left) {
-    return context.heads().read(name).thenCompose(stored -> attempt(stored.head(), left));
+    return context.heads().head(name).thenCompose(head -> attempt(head, left));
   }
 
   private CompletableFuture<Head> attempt(Head head, int left) {

@@ -1,7 +1,6 @@
 package dev.firth.tables.commit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Batched;
 import dev.firth.runtime.Futures;
@@ -16,7 +15,6 @@ import dev.firth.tables.iceberg.Released;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.wire.ErrorCode;
-import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.Comparator;
 import java.util.List;
@@ -114,10 +112,9 @@ public final class Rebase {
   private CompletableFuture<Result> attempt(Head.Table tried, FileChanges changes, int left) {
     return context
         .heads()
-        .read(name)
+        .head(name)
         .thenCompose(
-            stored -> {
-              Head head = stored.head();
+            head -> {
               Head.Table table = head.listed().orElse(null);
               if (left == 0
                   || table == null
@@ -171,10 +168,8 @@ public final class Rebase {
 
   private static CompletableFuture<List<Manifest>> write(
       ManifestCopier copier, List<Entries> files) {
-    return Batched.flatMap(
-        Entries.split(files),
-        Batched.FILES,
-        run -> copier.copy(List.of(), Set.of(), run).thenApply(List::of));
+    return Batched.map(
+        Entries.split(files), Batched.FILES, run -> copier.copy(List.of(), Set.of(), run));
   }
 
   private CompletableFuture<Result> commit(
@@ -193,10 +188,10 @@ public final class Rebase {
     return Futures.both(
         write(copier, changes.copies())
             .thenCombine(write(appender, changes.appended()), NewManifests::new),
-        Batched.flatMap(
+        Batched.map(
             ManifestCopier.split(suspects),
             1,
-            run -> copier.copy(run, changes.removed(), List.of()).thenApply(List::of)),
+            run -> copier.copy(run, changes.removed(), List.of())),
         (added, copies) -> {
           if (copies.stream().mapToInt(m -> m.deleted().files()).sum()
               != changes.removed().size()) {
@@ -223,11 +218,7 @@ public final class Rebase {
               .submit(name, change)
               .thenCompose(made -> releaseLists(table, made))
               .exceptionallyCompose(
-                  error ->
-                      Futures.cause(error) instanceof FirthException e
-                              && e.code() == ErrorCode.CONFLICT
-                          ? attempt(table, changes, left - 1)
-                          : failedFuture(error));
+                  Futures.catching(ErrorCode.CONFLICT, _ -> attempt(table, changes, left - 1)));
         });
   }
 }

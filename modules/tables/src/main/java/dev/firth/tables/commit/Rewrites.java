@@ -76,13 +76,11 @@ public final class Rewrites implements TableFiles {
   @Override
   public CompletableFuture<Optional<Version>> current(TableName name) {
     return heads
-        .read(name)
+        .head(name)
         .thenCompose(
-            stored ->
-                stored
-                    .head()
-                    .visible()
-                    .map(_ -> version(name, stored.head()).thenApply(Optional::of))
+            head ->
+                head.visible()
+                    .map(_ -> version(name, head).thenApply(Optional::of))
                     .orElseGet(() -> completedFuture(Optional.empty())));
   }
 
@@ -155,14 +153,12 @@ public final class Rewrites implements TableFiles {
                 stale.isEmpty() && dead.isEmpty()
                     ? completedFuture(false)
                     : heads
-                        .read(version.table().ref().name())
+                        .head(version.table().ref().name())
                         .thenCompose(
-                            stored ->
-                                copyLiveEntries(
-                                        version, copier(version, stored.head()), stale, dead)
+                            head ->
+                                copyLiveEntries(version, copier(version, head), stale, dead)
                                     .thenCompose(
-                                        copies ->
-                                            replace(version, stored.head(), copies, erased))));
+                                        copies -> replace(version, head, copies, erased))));
   }
 
   private CompletableFuture<Replacement> copyLiveEntries(
@@ -213,18 +209,15 @@ public final class Rewrites implements TableFiles {
   @Override
   public CompletableFuture<Boolean> mergeManifests(TableName name) {
     return heads
-        .read(name)
+        .head(name)
         .thenCompose(
-            stored ->
-                stored
-                    .head()
-                    .visible()
+            head ->
+                head.visible()
                     .filter(
                         table ->
                             table.history().manifestList() instanceof String list
                                 && Keys.isOwnList(list))
-                    .map(
-                        _ -> version(name, stored.head()).thenCompose(v -> merge(v, stored.head())))
+                    .map(_ -> version(name, head).thenCompose(v -> merge(v, head)))
                     .orElseGet(() -> completedFuture(false)));
   }
 
@@ -263,13 +256,13 @@ public final class Rewrites implements TableFiles {
   /** The note's deadline is past that of every rewrite under way, and the fence brings it on. */
   private CompletableFuture<Void> release(TableRef table, List<String> uris) {
     return heads
-        .read(table.name())
+        .head(table.name())
         .thenCompose(
-            stored -> {
-              if (stored.head().visible(table.uuid()).isEmpty()) {
+            head -> {
+              if (head.visible(table.uuid()).isEmpty()) {
                 return Futures.done();
               }
-              long deadline = stored.head().counter() + Keys.LEASE;
+              long deadline = head.counter() + Keys.LEASE;
               String key = Keys.meta(table.uuid(), deadline, context.loop().nonce(), Keys.RELEASED);
               return context
                   .storage()
@@ -363,10 +356,9 @@ public final class Rewrites implements TableFiles {
         return completedFuture(false);
       }
       return heads
-          .read(table.name())
+          .head(table.name())
           .thenCompose(
-              stored -> {
-                Head head = stored.head();
+              head -> {
                 Head.Table found = head.visible(table.uuid()).orElse(null);
                 if (found == null || (erased != null && !erased.isAllowedBy(found.erasures()))) {
                   return completedFuture(false);
@@ -440,8 +432,7 @@ public final class Rewrites implements TableFiles {
               .filter(m -> m.liveFiles() > 0 && m.sequence() >= oldestCopied)
               .toList();
       oldestCopied = version.lastDeleteSequence() + 1;
-      return Batched.flatMap(
-              recent, Batched.FILES, m -> DeadDeletes.read(context, version, m).thenApply(List::of))
+      return Batched.map(recent, Batched.FILES, m -> DeadDeletes.read(context, version, m))
           .thenCompose(
               entries ->
                   context

@@ -122,11 +122,11 @@ public final class Streams implements StreamTables {
   @Override
   public CompletableFuture<Void> warm(TableRef table) {
     return heads
-        .read(table.name())
+        .head(table.name())
         .thenCompose(
-            stored ->
+            head ->
                 Futures.each(
-                    stored.head().visible(table.uuid()).stream().toList(),
+                    head.visible(table.uuid()).stream().toList(),
                     found -> heads.contents(table.name(), found)));
   }
 

@@ -177,24 +177,18 @@ public final class TableErasures {
   private CompletableFuture<Loaded> load(TableRef ref) {
     Heads heads = context.heads();
     return heads
-        .read(ref.name())
+        .head(ref.name())
         .thenCompose(
-            stored -> {
+            head -> {
               Head.Table table =
-                  stored
-                      .head()
-                      .visible(ref.uuid())
-                      .orElseThrow(() -> Refusals.noSuchTable(ref.name()));
+                  head.visible(ref.uuid()).orElseThrow(() -> Refusals.noSuchTable(ref.name()));
               return heads
                   .definition(ref.name(), table, heads.forReaders())
                   .thenCombine(
                       heads.checkpoint(ref.name(), table, heads.forReaders()),
                       (definition, checkpoint) ->
                           new Loaded(
-                              stored.head(),
-                              table,
-                              definition,
-                              checkpoint.append(table.history().tail())));
+                              head, table, definition, checkpoint.append(table.history().tail())));
             });
   }
 }

@@ -54,8 +54,8 @@ final class Timelines {
   CompletableFuture<Timeline> load(TableRef table) {
     long startMs = loop.nowMs();
     return heads
-        .read(table.name())
-        .thenCompose(stored -> atLeast(table, stored.head()))
+        .head(table.name())
+        .thenCompose(head -> atLeast(table, head))
         .thenApply(
             known -> {
               known.confirmedMs = Math.max(known.confirmedMs, startMs);

@@ -108,7 +108,7 @@ public final class Collector {
 
   private CompletableFuture<Void> tend(TableName name) {
     return running
-        ? context.heads().read(name).thenCompose(stored -> tend(name, stored.head()))
+        ? context.heads().head(name).thenCompose(head -> tend(name, head))
         : Futures.done();
   }
 

@@ -62,8 +62,8 @@ final class Purger {
             aged ->
                 context
                     .heads()
-                    .read(purge.table().name())
-                    .thenCompose(stored -> advance(record.key(), purge, aged, stored.head())));
+                    .head(purge.table().name())
+                    .thenCompose(head -> advance(record.key(), purge, aged, head)));
   }
 
   private CompletableFuture<Void> advance(String key, Purge purge, boolean aged, Head head) {

@@ -124,21 +124,12 @@ final class Sweep {
             .map(Sidecars::stem)
             .collect(Collectors.toSet());
     unused.removeIf(object -> used.contains(Sidecars.stemOf(object.key())));
-    List<String> due = new ArrayList<>();
-    return Futures.each(
-            unused,
-            object ->
-                context
-                    .clock()
-                    .hasAged(object, graceMs)
-                    .thenAccept(
-                        aged -> {
-                          if (aged) {
-                            due.add(object.key());
-                          }
-                        }))
-        .thenCompose(_ -> storage.delete(due))
-        .thenApply(_ -> due.size() < unused.size());
+    return Batched.filter(unused, Batched.RECORDS, one -> context.clock().hasAged(one, graceMs))
+        .thenCompose(
+            due ->
+                storage
+                    .delete(due.stream().map(Listed::key).toList())
+                    .thenApply(_ -> due.size() < unused.size()));
   }
 
   private CompletableFuture<Left> run(List<Listed> objects) {
@@ -302,13 +293,12 @@ final class Sweep {
               }
             })
         .exceptionallyCompose(
-            error -> {
-              if (!(Futures.cause(error) instanceof DamagedException damage)) {
-                return CompletableFuture.failedFuture(error);
-              }
-              LOG.warn("An expired version may leave orphans: {}", damage.getMessage());
-              return completedFuture(List.of());
-            });
+            Futures.catching(
+                DamagedException.class,
+                damage -> {
+                  LOG.warn("An expired version may leave orphans: {}", damage.getMessage());
+                  return completedFuture(List.of());
+                }));
   }
 
   /** What another pass has deleted holds nothing more to find. */

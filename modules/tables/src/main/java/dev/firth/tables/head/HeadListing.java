@@ -79,8 +79,8 @@ public final class HeadListing {
     Function<TableName, CompletableFuture<Void>> note =
         name ->
             heads
-                .read(name)
-                .thenApply(stored -> offsets(name, stored.head()))
+                .head(name)
+                .thenApply(head -> offsets(name, head))
                 .exceptionallyCompose(
                     error -> {
                       Map<TableRef, List<Long>> last = new LinkedHashMap<>(earlier.byTable());
@@ -115,25 +115,18 @@ public final class HeadListing {
     return known(prefix)
         .thenCompose(
             names ->
-                Batched.flatMap(
+                Batched.filter(
                     names,
                     Batched.RECORDS,
-                    name ->
-                        reader
-                            .apply(name)
-                            .thenApply(
-                                head -> head.stream().allMatch(test) ? List.of(name) : List.of())));
+                    name -> reader.apply(name).thenApply(head -> head.stream().allMatch(test))));
   }
 
   private CompletableFuture<Optional<Head>> readUnlessDamaged(TableName name) {
     return heads
-        .read(name)
-        .thenApply(stored -> Optional.of(stored.head()))
+        .head(name)
+        .thenApply(head -> Optional.of(head))
         .exceptionallyCompose(
-            error ->
-                Futures.cause(error) instanceof DamagedException
-                    ? completedFuture(Optional.empty())
-                    : CompletableFuture.failedFuture(error));
+            Futures.catching(DamagedException.class, _ -> completedFuture(Optional.empty())));
   }
 
   private CompletableFuture<?> requireStoreWorks() {

@@ -148,10 +148,7 @@ public final class ManifestIndex {
     return storage
         .get(key)
         .exceptionallyCompose(
-            error ->
-                Futures.cause(error) instanceof DamagedException
-                    ? completedFuture(Optional.empty())
-                    : CompletableFuture.failedFuture(error))
+            Futures.catching(DamagedException.class, _ -> completedFuture(Optional.empty())))
         .thenCompose(
             found ->
                 found

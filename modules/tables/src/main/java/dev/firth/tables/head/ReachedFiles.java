@@ -69,10 +69,7 @@ final class ReachedFiles {
     return parse(source, key, parser)
         .thenAccept(_ -> {})
         .exceptionallyCompose(
-            error ->
-                Futures.cause(error) instanceof DamagedException damage
-                    ? failIfNeeded(table, damage)
-                    : CompletableFuture.failedFuture(error));
+            Futures.catching(DamagedException.class, damage -> failIfNeeded(table, damage)));
   }
 
   private <T> CompletableFuture<T> whole(
@@ -107,8 +104,8 @@ final class ReachedFiles {
   /** The head is read after the file, so one that it still needs cannot have been collected. */
   private CompletableFuture<Void> failIfNeeded(TableName name, DamagedException damage) {
     return heads
-        .read(name)
-        .thenCompose(stored -> needs(name, stored.head().table(), damage.key()))
+        .head(name)
+        .thenCompose(head -> needs(name, head.table(), damage.key()))
         .thenAccept(
             needed -> {
               if (needed) {

@@ -55,7 +55,7 @@ public record LatestTables(Context context, Commits commits, Peers peers) {
 
   /** Nothing unless a table of this name keeps its latest rows. */
   public CompletableFuture<Optional<Source>> read(TableName name) {
-    return context.heads().read(name).thenCompose(stored -> read(name, stored.head()));
+    return context.heads().head(name).thenCompose(head -> read(name, head));
   }
 
   private CompletableFuture<Optional<Source>> read(TableName name, Head head) {
@@ -87,8 +87,8 @@ public record LatestTables(Context context, Commits commits, Peers peers) {
   public CompletableFuture<Void> publish(Source source, List<Output> outputs) {
     return context
         .heads()
-        .read(source.table.ref().name())
-        .thenCompose(stored -> publish(source, outputs, stored.head()));
+        .head(source.table.ref().name())
+        .thenCompose(head -> publish(source, outputs, head));
   }
 
   private CompletableFuture<Void> publish(Source source, List<Output> outputs, Head head) {
