@@ -22,7 +22,7 @@ final class SlowParts {
   private final Map<Object, Long> slowUntilMs = new HashMap<>();
 
   /** When the latest try that has been answered was sent. */
-  private long answeredSentMs = Long.MIN_VALUE;
+  private volatile long answeredSentMs = Long.MIN_VALUE;
 
   SlowParts(Loop loop, Store store) {
     this.loop = loop;
@@ -31,6 +31,10 @@ final class SlowParts {
 
   void answered(long sentMs) {
     answeredSentMs = Math.max(answeredSentMs, sentMs);
+  }
+
+  long answeredSentMs() {
+    return answeredSentMs;
   }
 
   /** Takes note of a try that is still out. Unless it has been overtaken, the fault may be ours. */

@@ -133,6 +133,11 @@ public final class Storage {
     return requests.isSlow(key);
   }
 
+  /** When the latest request that has been answered was sent. Any thread may ask. */
+  public long answeredSentMs() {
+    return requests.slowParts.answeredSentMs();
+  }
+
   public boolean hasSlowParts() {
     return requests.slowParts.any();
   }

@@ -46,7 +46,8 @@ final class Probes {
    * @param record its last heartbeat that landed; null if the incarnation has ended
    * @param quiet whether it is a spare that is leaving heartbeats out
    * @param owns whether it has any bucket
-   * @param well whether its heartbeats land, and nothing hinders it
+   * @param landing whether its heartbeats land, or only the store keeps them from it
+   * @param well whether they do, and nothing hinders it
    * @param lossy whether the store loses many of its requests, so that what gets through is luck
    * @param crowded whether it has lately waited for cores
    * @param passed whether the trial succeeded, if there was one
@@ -55,6 +56,7 @@ final class Probes {
       @Nullable Stored<NodeRecord> record,
       boolean quiet,
       boolean owns,
+      boolean landing,
       boolean well,
       boolean lossy,
       boolean crowded,
@@ -65,15 +67,7 @@ final class Probes {
   /** How a probe ended. */
   sealed interface Outcome {
     /** The incarnation is running. */
-    record Answered(
-        Stored<NodeRecord> record,
-        boolean quiet,
-        boolean owns,
-        boolean well,
-        boolean lossy,
-        boolean crowded,
-        boolean passed)
-        implements Outcome {}
+    record Answered(Stored<NodeRecord> record, Answer said) implements Outcome {}
 
     /** Nothing listens at its address, or what does says that the incarnation is over. */
     record Gone() implements Outcome {}
@@ -190,21 +184,14 @@ final class Probes {
       roster.apply(update);
     }
     return answer.record() instanceof Stored<NodeRecord> record
-        ? new Outcome.Answered(
-            record,
-            answer.quiet(),
-            answer.owns(),
-            answer.well(),
-            answer.lossy(),
-            answer.crowded(),
-            answer.passed())
+        ? new Outcome.Answered(record, answer)
         : new Outcome.Gone();
   }
 
   private CompletableFuture<byte[]> answer(Request request) {
     if (context.life().over() || !request.to().equals(context.self().id())) {
       return completedFuture(
-          Json.write(new Answer(null, false, false, false, false, false, false, null, null)));
+          Json.write(new Answer(null, false, false, false, false, false, false, false, null, null)));
     }
     everCalled = true;
     clock.hear(request.time());
@@ -220,6 +207,7 @@ final class Probes {
                         heartbeat.record(),
                         heartbeat.quiet(),
                         owns,
+                        heartbeat.landing(),
                         well.getAsBoolean(),
                         context.storage().lossy(),
                         stalls.latelyWaitedForCores(),

@@ -202,8 +202,8 @@ final class StoreCheck {
         .thenApply(
             outcome -> {
               if (outcome instanceof Outcome.Answered answer
-                  && answer.passed()
-                  && !answer.lossy()) {
+                  && answer.said().passed()
+                  && !answer.said().lossy()) {
                 testimony.complete(Testimony.READABLE);
               }
               return outcome instanceof Outcome.Silent

@@ -27,6 +27,9 @@ public final class Watch {
   /** Whether it had any bucket by its last answer. */
   private boolean owns;
 
+  /** Whether it then said that the store hears it. */
+  boolean landing;
+
   /** When it was first found gone, since its last answer. */
   private long goneMs = NEVER;
 
@@ -95,10 +98,11 @@ public final class Watch {
   void probed(Outcome outcome, long nowMs) {
     if (outcome instanceof Outcome.Answered answer) {
       answeredMs = nowMs;
-      owns = answer.owns();
+      owns = answer.said().owns();
+      landing = answer.said().landing();
       goneMs = NEVER;
       learn(answer.record(), nowMs);
-      aliveMs = answer.quiet() ? nowMs : aliveMs;
+      aliveMs = answer.said().quiet() ? nowMs : aliveMs;
     } else if (outcome instanceof Outcome.Gone && goneMs == NEVER) {
       goneMs = nowMs;
       beatsSinceGone = 0;
