@@ -30,7 +30,10 @@ class HedgesTest {
               Proxy.newProxyInstance(
                   Store.class.getClassLoader(),
                   new Class<?>[] {Store.class},
-                  (_, _, arguments) -> {
+                  (_, method, arguments) -> {
+                    if (method.getName().equals("processes")) {
+                      return 1;
+                    }
                     sent.merge((String) arguments[0], 1, Integer::sum);
                     return loop.sleep(takesMs).thenApply(_ -> new PutResult.Won("etag"));
                   }));
@@ -108,7 +111,9 @@ class HedgesTest {
                 Store.class.getClassLoader(),
                 new Class<?>[] {NetworkStore.class},
                 (self, method, arguments) -> {
-                  if (method.getName().equals("forTry")) {
+                  if (method.getName().equals("processes")) {
+                    return 1;
+                  } else if (method.getName().equals("forTry")) {
                     tries.add((loop.nowMs() - startMs) + " ms, new connection: " + arguments[0]);
                     loop.schedule(1_000, (Runnable) arguments[1]);
                     return self;

@@ -191,7 +191,8 @@ final class Probes {
   private CompletableFuture<byte[]> answer(Request request) {
     if (context.life().over() || !request.to().equals(context.self().id())) {
       return completedFuture(
-          Json.write(new Answer(null, false, false, false, false, false, false, false, null, null)));
+          Json.write(
+              new Answer(null, false, false, false, false, false, false, false, null, null)));
     }
     everCalled = true;
     clock.hear(request.time());
