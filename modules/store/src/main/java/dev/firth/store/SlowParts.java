@@ -4,7 +4,6 @@ import dev.firth.runtime.Loop;
 import dev.firth.runtime.Timing;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Remembers which parts of the store leave requests waiting while others answer, so that they can
@@ -22,9 +21,6 @@ final class SlowParts {
   private final Store store;
   private final Map<Object, Long> slowUntilMs = new HashMap<>();
 
-  /** How many requests to each part are overdue now. */
-  private final Map<Object, Integer> overdue = new HashMap<>();
-
   /** When the latest try that has been answered was sent. */
   private volatile long answeredSentMs = Long.MIN_VALUE;
 
@@ -39,17 +35,6 @@ final class SlowParts {
 
   long answeredSentMs() {
     return answeredSentMs;
-  }
-
-  void overdue(String key, CompletableFuture<?> request) {
-    Object part = part(key);
-    overdue.merge(part, 1, Integer::sum);
-    var _ = request.whenComplete((_, _) -> overdue.compute(part, (_, n) -> n == 1 ? null : n - 1));
-  }
-
-  /** One overdue request may be a straggler, but two show a queue. */
-  boolean queues(String key) {
-    return overdue.getOrDefault(part(key), 0) > 1;
   }
 
   /** Takes note of a try that is still out. Unless it has been overtaken, the fault may be ours. */

@@ -30,10 +30,7 @@ class HedgesTest {
               Proxy.newProxyInstance(
                   Store.class.getClassLoader(),
                   new Class<?>[] {Store.class},
-                  (_, method, arguments) -> {
-                    if (method.getName().equals("processes")) {
-                      return 1;
-                    }
+                  (_, _, arguments) -> {
                     sent.merge((String) arguments[0], 1, Integer::sum);
                     return loop.sleep(takesMs).thenApply(_ -> new PutResult.Won("etag"));
                   }));
@@ -111,9 +108,7 @@ class HedgesTest {
                 Store.class.getClassLoader(),
                 new Class<?>[] {NetworkStore.class},
                 (self, method, arguments) -> {
-                  if (method.getName().equals("processes")) {
-                    return 1;
-                  } else if (method.getName().equals("forTry")) {
+                  if (method.getName().equals("forTry")) {
                     tries.add((loop.nowMs() - startMs) + " ms, new connection: " + arguments[0]);
                     loop.schedule(1_000, (Runnable) arguments[1]);
                     return self;

@@ -32,13 +32,6 @@ class SlowPartsTest {
   }
 
   @Test
-  void largePutsThatQueueAtOneProcessAreNotCopied() {
-    putAll(LARGE, "0/one", "0/two", "0/three");
-
-    assertThat(sent).containsEntry("0/two", 1).containsEntry("0/three", 1);
-  }
-
-  @Test
   void noProcessIsSlowWhileNoneAnswers() {
     slow = "01";
     putAll(10, "0/a", "1/b");
