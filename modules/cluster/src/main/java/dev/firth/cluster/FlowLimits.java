@@ -28,10 +28,10 @@ public final class FlowLimits {
   public static final int CELLS_PER_BYTE = 4;
 
   /**
-   * A node may owe as much as it has paid in this time. It covers a tick and a flush, and leaves
-   * most of the 10 s for an heir to pay instead.
+   * A node may owe as much as it has paid in this time. It covers a bundle, a tick and a flush, and
+   * leaves most of the 10 s for an heir to pay instead.
    */
-  public static final long DEBT_MS = 3_000;
+  public static final long DEBT_MS = 4_000;
 
   /** What a node may owe on top of that, so that an idle one takes a burst and a busy one grows. */
   public static final long BURST_COST = 64 << 20;

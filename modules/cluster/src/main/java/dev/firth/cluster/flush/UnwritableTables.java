@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
-import dev.firth.cluster.FlowLimits;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Health;
 import dev.firth.runtime.Futures;
@@ -259,7 +258,7 @@ public final class UnwritableTables {
         .thenCompose(
             landed -> {
               long tookMs = context.loop().nowMs() - sentMs;
-              if (landed && tookMs > TRIAL_MS && tookMs < FlowLimits.DEBT_MS) {
+              if (landed && tookMs > TRIAL_MS && tookMs < 5 * TRIAL_MS) {
                 landedLateMs.put(prefixOf(folder), context.loop().nowMs());
               }
               return landed || tries == 1 ? completedFuture(landed) : put(folder, tries - 1);

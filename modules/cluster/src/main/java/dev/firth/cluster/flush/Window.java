@@ -10,13 +10,11 @@ import java.util.ArrayDeque;
  * A congestion window on unfinished work: it allows as much as the node has recently completed,
  * plus a burst. As in TCP, it adapts to the slowest resource, be it the CPU, the link or the store.
  *
- * <p>The node may have slowed down since, so the window also shrinks while work queues.
- * <i>Lateness</i> is the time that the slowest stage takes, divided by the time allowed for it. The
- * window is fully open at a lateness of 1, and shut at 2.
+ * <p><i>Lateness</i> is the time that the slowest stage now takes, divided by the time allowed for
+ * it. A late node divides its window by that, since it may have slowed down. It never shuts it, as
+ * the store may only be slow to answer, and then less work would end no sooner.
  */
 final class Window {
-  private static final double SHUT = 2;
-
   private record Payment(long atMs, long cost) {}
 
   private final Loop loop;
@@ -24,8 +22,7 @@ final class Window {
   private final long burst;
   private final ArrayDeque<Payment> payments = new ArrayDeque<>();
   private long paid;
-  private double lateness;
-  private long reviewedMs;
+  private double lateness = 1;
 
   /** A window of cost. */
   Window(Loop loop) {
@@ -37,7 +34,6 @@ final class Window {
     this.loop = loop;
     this.spanMs = spanMs;
     this.burst = burst;
-    this.reviewedMs = loop.nowMs();
   }
 
   void pay(long cost) {
@@ -45,22 +41,16 @@ final class Window {
     payments.addLast(new Payment(loop.nowMs(), cost));
   }
 
-  /**
-   * Lateness rises at once and falls gradually. A queue is briefly empty after each large flush,
-   * and a window that opened all at once would put a burst on a link that is still slow.
-   */
   void review(double latenessNow) {
     long nowMs = loop.nowMs();
     while (!payments.isEmpty() && nowMs - payments.getFirst().atMs() > spanMs) {
       paid -= payments.removeFirst().cost();
     }
-    double faded = lateness - (double) (nowMs - reviewedMs) / DEBT_MS;
-    lateness = Math.clamp(Math.max(latenessNow, faded), 0, SHUT);
-    reviewedMs = nowMs;
+    lateness = Math.max(1, latenessNow);
   }
 
   long size() {
-    return (long) ((paid + burst()) * Math.min(1, SHUT - lateness));
+    return (long) ((paid + burst) / lateness);
   }
 
   /** What has lately been paid. */

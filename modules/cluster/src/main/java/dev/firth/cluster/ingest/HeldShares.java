@@ -28,6 +28,11 @@ final class HeldShares {
     this.bucket = bucket;
   }
 
+  /** Whether senders should wait with their shares, as more might have to be turned away. */
+  boolean isCrowded() {
+    return count > MAX_HELD / 4;
+  }
+
   /** What the share must wait behind, if anything. */
   @Nullable CompletableFuture<Void> ahead(Share share) {
     if (held.isEmpty()) {

@@ -28,9 +28,12 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The buckets that this incarnation owns, and the log and flushes that they share. */
 public final class Ingest {
+  private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
   private static final long SAMPLE_MS = 1_000;
 
   private final Context context;
@@ -306,7 +309,11 @@ public final class Ingest {
     }
     double cpu = context.loop().busy();
     backlog().setBusy(cpu);
-    busy = Math.max(cpu, admission.takeFullShare());
+    double full = admission.takeFullShare();
+    busy = Math.max(cpu, full);
+    if (full > 0.5) {
+      LOG.info("Senders wait for this node: {}", backlog().describe());
+    }
     usage = usage.then(new Usage(load, busy), nowMs - lastSampleMs);
     lastSampleMs = nowMs;
   }

@@ -58,15 +58,13 @@ class BacklogTest {
     assertThat(backlog.room()).isPositive();
 
     pass(1_300);
-    assertThat(backlog.room()).isLessThan(-50 * MB);
+    assertThat(backlog.room()).isNegative();
     assertThat(flooded.withinShare()).isFalse();
     assertThat(quiet.withinShare()).isTrue();
 
     late.complete(null);
-    pass(300);
-    assertThat(backlog.room()).as("the window opens gradually").isBetween(MB, 16 * MB);
-    pass(2_700);
-    assertThat(backlog.room()).isGreaterThan(63 * MB);
+    pass(100);
+    assertThat(backlog.room()).as("the window opens at once").isGreaterThan(113 * MB);
     assertThat(backlog.behind()).isFalse();
   }
 
@@ -92,11 +90,11 @@ class BacklogTest {
   }
 
   @Test
-  void aLateLogShutsTheWindow() {
+  void aLateLogShrinksTheWindowInProportion() {
     store.hold("logs/");
     log.append(TABLE, TINY, 1, 0, Digest.NONE, 0);
     pass(2 * FlowLimits.LOG_MS);
-    assertThat(backlog.room()).isZero();
+    assertThat(backlog.room()).isBetween(31 * MB, 33 * MB);
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.firth.runtime.ManualLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** How many tables a node lets begin a flush, when each has next to no bytes. */
@@ -45,6 +46,20 @@ class CommitBacklogTest {
     backlog.review(0);
 
     assertThat(beginAllThatMay()).isEmpty();
+  }
+
+  @Test
+  void aFewTablesGoOnWhileTheirCommitsWaitForOtherNodes() {
+    backlog.setBusy(1);
+    List<Backlog.Account> tables = Stream.generate(backlog::openAccount).limit(4).toList();
+    for (int ticks = 0; ticks < 3; ticks++) {
+      tables.forEach(table -> table.owe(1));
+      var _ = tables.stream().map(this::tick).toList();
+      loop.advance(FLUSH_MS);
+      backlog.review(0);
+    }
+
+    assertThat(tables).allMatch(table -> table.stopReason() == null);
   }
 
   @Test

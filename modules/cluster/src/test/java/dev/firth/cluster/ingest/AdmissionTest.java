@@ -179,12 +179,12 @@ class AdmissionTest {
     ingest.backlog().setBusy(1);
     IntStream.range(0, 30).forEach(n -> ask(bucket, "sender " + n, 0));
     loop.advance(100);
-    assertThat(granted).hasSize(16);
+    assertThat(granted).hasSize(12);
 
     submit(bucket, share(bucket, "asked", null, ByteBuffer.allocate(MB)).asGranted());
     loop.advance(1);
 
-    assertThat(granted).hasSize(17);
+    assertThat(granted).hasSize(13);
   }
 
   /** Small shares come unasked, so a node that gave no more would starve its largest senders. */
@@ -198,7 +198,7 @@ class AdmissionTest {
     IntStream.range(0, 30).forEach(n -> ask(bucket, "sender " + n, 0));
     loop.advance(1);
 
-    assertThat(granted).hasSize(16);
+    assertThat(granted).hasSize(12);
     assertThat(ingest.backlog().behind()).as("it is not taken for stalled").isFalse();
   }
 

@@ -26,7 +26,7 @@ final class CostedLoop implements Loop {
     this.machine = machine;
     this.thread = thread;
     this.free = free;
-    this.measuredAtMs = machine.world.nowMs();
+    this.measuredAtMs = machine.ownMs();
   }
 
   @Override
@@ -92,7 +92,7 @@ final class CostedLoop implements Loop {
   @Override
   public double busy() {
     Map<String, Double> used = machine.usedUs();
-    long nowMs = machine.world.nowMs();
+    long nowMs = machine.ownMs();
     double elapsedUs = 1e3 * Math.max(1, nowMs - measuredAtMs);
     Map<String, Double> cores = new TreeMap<>();
     used.forEach(

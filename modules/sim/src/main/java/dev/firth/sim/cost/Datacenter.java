@@ -61,7 +61,7 @@ public final class Datacenter implements Costs {
     return scale;
   }
 
-  @Nullable Machine running(String name) {
+  public @Nullable Machine running(String name) {
     return machines.get(name) instanceof Machine machine && machine.host.alive() ? machine : null;
   }
 }

@@ -36,6 +36,7 @@ public final class Machine {
   final Environment environment;
 
   private final Hardware hardware;
+  private long withheldMs;
 
   Machine(Datacenter datacenter, Host host, Hardware hardware, Environment free) {
     this.world = datacenter.world;
@@ -74,6 +75,16 @@ public final class Machine {
 
   public Hardware hardware() {
     return hardware;
+  }
+
+  /** Notes that its host has stopped it for so long. */
+  public void withhold(long ms) {
+    withheldMs += ms;
+  }
+
+  /** A clock of the time that its host has not withheld, by which the JVM measures its load. */
+  long ownMs() {
+    return world.nowMs() - withheldMs;
   }
 
   /** The microseconds on a core that each kind of thread has had. */

@@ -9,6 +9,7 @@ import dev.firth.sim.Rig;
 import dev.firth.sim.check.Commits;
 import dev.firth.sim.cost.Datacenter;
 import dev.firth.sim.cost.Hardware;
+import dev.firth.sim.cost.Machine;
 import dev.firth.sim.faults.Faults;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Admin;
@@ -131,6 +132,9 @@ final class Trial {
   private void steal(Host host, double part) {
     long stoppedMs = 1 + (long) (30 * world.random().nextExponential());
     host.pause();
+    if (datacenter.running(host.name()) instanceof Machine machine) {
+      machine.withhold(stoppedMs);
+    }
     world.after(stoppedMs, host::resume);
     world.after((long) (stoppedMs / Math.max(part, 0.02)), () -> steal(host, part));
   }
