@@ -11,6 +11,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 
 ## Failure detection and takeover
 
+- [Moves, upgrades, renames and imports, where they meet other features](moves-upgrades-and-imports-where-they-meet.md)
 - [Faults on real processes](fault-suite.md)
 - [Losing the hottest node under the whole fleet](fleet-kill.md)
 - [What broke the time limits in the seeds](time-limits-in-the-seeds.md)
