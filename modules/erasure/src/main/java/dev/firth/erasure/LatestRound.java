@@ -52,7 +52,7 @@ final class LatestRound {
   /**
    * A larger file is searched in slices, each of which decodes its row groups from their starts.
    */
-  private static final int SLICE_ROWS = 1 << 18;
+  private static final int SLICE_ROWS = 1 << 17;
 
   private static final int SLICE_ROW_BYTES = 100;
 

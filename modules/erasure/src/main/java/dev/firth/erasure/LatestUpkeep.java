@@ -66,7 +66,7 @@ final class LatestUpkeep {
         new LatestRound.Tools(
             new ParquetObject.Source(
                 context, new MergeReads(context), pages, new Gate(rounds.limit() / 8)),
-            new Gate(rounds.limit() / 8),
+            new Gate(rounds.limit() / 4),
             Math.min(MAX_BYTES, heapBytes / 4));
     tables
         .peers()
