@@ -234,6 +234,36 @@ def test_a_pipe_follows_its_tables_rules_and_keeps_its_order(
     assert b"Rescued" in notes
 
 
+def test_a_pipe_of_csv_rescues_a_bad_row_with_its_other_cells(
+    cluster: DevCluster, table: str
+) -> None:
+    columns = "robot string, n long, km double, day date, größe string"
+    cluster.firth("table", "create", table, columns, "--key=robot", "--set=firth.bad-rows=rescue")
+    odd = {
+        100: "r;100;far;15.01.2024;ä".encode(),
+        101: b"r;101;1,5;15.01.2024;\xff",
+        102: b"r;102;1,",
+        103: b"r;103;1,5;31.02.2024;",
+    }
+    lines = [odd.get(n, b"r;%d;1,5;15.01.2024;ok" % n) for n in range(200)]
+    with piping(cluster, table) as command:
+        text = b"\n".join(["robot;n;km;day;größe".encode(), *lines, b""])
+        notes = command.communicate(text, timeout=120)[1]
+        assert command.returncode == 0, notes
+
+    rows = cluster.read(table, 200).to_pylist()
+    bad = {row["n"]: row for row in rows if row["_bad_reason"]}
+    assert {n: (r["robot"], r["km"], str(r["day"]), r["größe"]) for n, r in bad.items()} == {
+        100: ("r", None, "2024-01-15", "ä"),
+        101: ("r", 1.5, "2024-01-15", None),
+        None: ("java", None, "None", None),  # Its key comes from the write's ID.
+        103: ("r", 1.5, "None", None),
+    }
+    assert b'"km":"far"' in bad[100]["_bad_row"]
+    assert bad[None]["_bad_row"] == b'"r;102;1,"'
+    assert len(rows) == 200
+
+
 def test_a_pipe_ends_at_a_line_that_its_table_refuses(cluster: DevCluster, table: str) -> None:
     add = "--set=firth.unknown-fields=add"
     cluster.firth("table", "create", table, "robot string, n long", "--key=robot", add)

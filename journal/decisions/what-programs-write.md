@@ -48,7 +48,10 @@ Numbers of up to two places keep the strict rule, as they may be money. So 5% to
 | Copy only the rows that stay | It writes least, but is a new kind of commit for followers and engines |
 | **Split the file, and let retention drop one half** | An ordinary rewrite of the same rows. Each such file is written once more. |
 
-**An import's small files are still not merged.** Twenty parts over 100 days leave 2,000 files. Imported rows have no offsets and no order by key, which a merge needs. Joining their row groups would keep groups of 24 rows. An import of 73,000 files would also pass the backlog at which compaction slows a table's streams. It needs a merge that sorts, with a budget of its own.
+**An import's small files are still not merged.** Twenty parts over 100 days leave 2,000 files. Imported rows have no offsets and no order by key, which a merge needs. Joining their row groups would keep groups of 24 rows. An import of 73,000 files would also pass the backlog at which compaction slows a table's streams. Two ways were looked at again, and neither was built:
+
+- **Nodes copy the rows of a partition's small files into one,** as they do for [latest rows](latest-rows.md). Under a node's name, followers would open the copy, and `--replace` would take it for streamed rows if it lacked `_offset`. Under an import's name, nothing would collect it after a crash.
+- **The planner fills fewer parts if the input is small.** That mends the reproduction, whose input is 1 MB. It does nothing for 25 GB over 1,000 days, which makes 200,000 files.
 
 ## Files as people save them
 
@@ -69,4 +72,8 @@ The rest were changes made on purpose, or values kept as they were typed, such a
 - **Tokens.** An import adds columns by an ordinary commit, so it needs `admin`. Without that, it says so if it needs a column, and goes on if it would only have widened one. A pipe needs `evolve`, as over HTTP.
 - **Erasure** finds rescued rows by `_bad_row`, which has the bytes that were sent.
 
-**Not done.** A CSV row has no form in which a node could rescue it, so a pipe of CSV still ends at a bad one. A JSON key that first appears beyond the sample still stops an import.
+## A bad row in a pipe of CSV
+
+A node reads no CSV, so the pipe hands it the row as JSON: the cells that fit in their standard spelling, and the bad one as it came. A row with too few or too many cells goes as one string, since no cell has a sure column. A value that only an inferred column refuses, such as `0012` for a `long`, goes in a list, or the node would convert it and call the row good. A value that asks for an option still ends the pipe, as all its like would be bad too. Sending the raw line was simpler, but lost the key, by which an erasure finds the row.
+
+**Not done.** A JSON key that first appears beyond the sample still stops an import.

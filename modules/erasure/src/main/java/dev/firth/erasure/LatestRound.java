@@ -49,9 +49,7 @@ final class LatestRound {
 
   private static final int OPEN_COLUMNS = 2_048;
 
-  /**
-   * A larger file is searched in slices, each of which decodes its row groups from their starts.
-   */
+  /** Files are searched in slices of so many rows, or of a larger row group if that fits. */
   private static final int SLICE_ROWS = 1 << 17;
 
   private static final int SLICE_ROW_BYTES = 100;
@@ -168,13 +166,13 @@ final class LatestRound {
 
   private CompletableFuture<Void> search(
       Input input, ParquetObject file, BitSet deleted, Predicate<Object> keys) {
+    int group = file.groups().stream().mapToInt(ParquetObject.Group::rows).max().orElse(0);
+    int slice = (int) Math.max(SLICE_ROWS, Math.min(group, tools.scans.limit() / SLICE_ROW_BYTES));
     return Batched.each(
-        IntStream.iterate(0, from -> from < file.rows(), from -> from + SLICE_ROWS)
-            .boxed()
-            .toList(),
+        IntStream.iterate(0, from -> from < file.rows(), from -> from + slice).boxed().toList(),
         1,
         from -> {
-          int count = Math.min(SLICE_ROWS, file.rows() - from);
+          int count = Math.min(slice, file.rows() - from);
           BitSet rows = new BitSet();
           rows.set(from, from + count);
           rows.andNot(deleted);

@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.Record;
@@ -138,6 +139,57 @@ class LatestRowsTest {
     assertThat(notes()).hasSize(9).contains("after");
     assertThat(node.count("compactions")).isPositive();
     assertThat(node.count("latest_searches")).isZero();
+  }
+
+  @Test
+  void aFileOfManyRowsIsSearchedInSlices() throws IOException {
+    begin("n");
+    List<Record> rows =
+        IntStream.range(0, 140_000).mapToObj(n -> row(n / 50_000, n, "" + n)).toList();
+    DataFile file = source.upload("large", rows);
+    source.table().newAppend().appendFile(file).commit();
+    source.deletePosition(file, 139_999);
+    node.loop.advance(ROUND_MS);
+
+    assertThat(notes()).containsExactly("139998", "49999", "99999");
+  }
+
+  @Test
+  void aFileThatLeavesAColumnToItsPartitionIsAnObstacle() throws IOException {
+    begin("n");
+    DataFile bare = source.upload("bare", List.of(row(1, 1, "a")));
+    source.table().updateSchema().addColumn("depot", Types.StringType.get()).commit();
+    source.table().updateSpec().addField("depot").commit();
+    DataFile placed =
+        DataFiles.builder(source.table().spec())
+            .withPath(bare.location())
+            .withFileSizeInBytes(bare.fileSizeInBytes())
+            .withRecordCount(1)
+            .withPartitionPath("depot=north")
+            .build();
+    source.table().newAppend().appendFile(placed).commit();
+    node.loop.advance(ROUND_MS);
+
+    assertThatThrownBy(latest::rows)
+        .hasMessageContaining("lacks a column that it is partitioned by");
+  }
+
+  @Test
+  void theyAreGatheredAfreshIfTheirVersionOfTheSourceHasBeenCollected() {
+    begin("n", "firth.recent-snapshots", "1", "history.expire.max-snapshot-age-ms", "1");
+    write("{'robot': 1, 'n': 1, 'note': 'a'}");
+    String list = source.table().currentSnapshot().manifestListLocation();
+    node.failsLatestRows = true;
+    while (node.store.get(node.storage.key(list).orElseThrow()).join().isPresent()) {
+      write("{'robot': 2, 'n': 1, 'note': 'b'}");
+      node.loop.advance(GRACE_MS);
+    }
+    assertThat(notes()).containsExactly("a");
+
+    node.failsLatestRows = false;
+    node.loop.advance(GRACE_MS);
+
+    assertThat(notes()).containsExactly("a", "b");
   }
 
   @Test

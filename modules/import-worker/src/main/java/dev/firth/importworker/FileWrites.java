@@ -459,6 +459,11 @@ public final class FileWrites {
     }
 
     @Override
+    public boolean rescuesRows() {
+      return rulesOf(layout.description()).rescuesRows();
+    }
+
+    @Override
     public boolean holdsMisfits() {
       return misfits > 0;
     }

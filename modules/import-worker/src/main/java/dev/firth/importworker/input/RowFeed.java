@@ -30,6 +30,8 @@ public final class RowFeed {
     /** Whether the table adds or rescues what does not fit it. */
     boolean takesMisfits();
 
+    boolean rescuesRows();
+
     /** Whether a write with such lines is being gathered. The table is looked up once for each. */
     boolean holdsMisfits();
 
@@ -140,6 +142,10 @@ public final class RowFeed {
 
   public boolean takesMisfits() {
     return drain instanceof LiveDrain live && live.takesMisfits();
+  }
+
+  public boolean rescuesRows() {
+    return drain instanceof LiveDrain live && live.rescuesRows();
   }
 
   /** Only if it {@link #takesMisfits}. The line keeps its place among the rows. */

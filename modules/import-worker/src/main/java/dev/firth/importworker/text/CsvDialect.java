@@ -348,7 +348,14 @@ final class CsvDialect implements Dialect {
         break;
       } catch (BadValue bad) {
         if (!feed.renew()) {
-          throw new BadLine(record.line(), bad);
+          // An option would mend all such rows, and a node would store the cells that are left out.
+          if (!feed.rescuesRows()
+              || Spelling.asksForOption(bad)
+              || !options.skipColumns().isEmpty()) {
+            throw new BadLine(record.line(), bad);
+          }
+          feed.addMisfit(CsvMisfit.line(record, cells, text, syntax.delimiter(), bad));
+          break;
         }
         Field row = feed.row();
         cells = cells(row, header == null ? first.byNameIn(row, file) : layout(row), text);

@@ -166,6 +166,19 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     return mayLackQuoting ? joinedLines : null;
   }
 
+  Spelling spelling() {
+    return spelling;
+  }
+
+  /** The column to which a cell of the record gives a value, whether or not that fits. */
+  @Nullable Field filledBy(int cell) {
+    return cell < width
+            && columns[cell] != null
+            && (values.array()[columnOf[cell] >>> 3] >>> (columnOf[cell] & 7) & 1) != 0
+        ? columns[cell]
+        : null;
+  }
+
   char mark() {
     return mark;
   }

@@ -18,6 +18,8 @@ import org.apache.iceberg.types.Types;
  * the user chose may round a fraction, but no whole number.
  */
 public final class Lossless {
+  private static final String CHANGED = "' would be changed as a ";
+
   private static final int DATE_CHARS = "2027-01-05".length();
 
   /** A float holds every whole number of this many digits. */
@@ -154,8 +156,11 @@ public final class Lossless {
         .anyMatch(m -> m != null && m.offset() != null && !m.offset().equals(ZoneOffset.UTC));
   }
 
+  static boolean isChange(BadValue refusal) {
+    return refusal.getMessage().contains(CHANGED);
+  }
+
   private static BadValue changed(Field column, String text) {
-    return new BadValue(
-        column, "'%s' would be changed as a %s".formatted(BadValue.shorten(text), column.type));
+    return new BadValue(column, "'" + BadValue.shorten(text) + CHANGED + column.type);
   }
 }
