@@ -1,5 +1,6 @@
 package dev.firth.bench.faults;
 
+import java.util.concurrent.atomic.AtomicReference;
 import dev.firth.bench.Parallel;
 import dev.firth.bench.RunClock;
 import dev.firth.bench.check.Outages;
@@ -47,7 +48,7 @@ public final class Saboteur {
     this.progress = progress;
     names = cluster.info().nodes().stream().map(ClusterInfo.Node::name).toList();
     health = new Health(names.size(), clock);
-    victims = new Victims(names, scenario.busiestTable(), api, health);
+    victims = new Victims(names, scenario.busiestTable(), api, health, new AtomicReference<>(""));
 
     processLocks = names.stream().map(name -> new ReentrantLock()).toList();
   }
@@ -84,6 +85,7 @@ public final class Saboteur {
       case CUT_PEERS, CUT_CLIENTS -> Parallel.forEach(nodes, node -> cutNetwork(node, fault));
       case KILL_STORE -> killStore(fault);
       case RECONNECT -> {} // The clients' own processes do this.
+      case CHAIN -> throw new IllegalStateException("A chain is scheduled as its faults");
     }
     progress.accept("fault over: " + what);
     return new Inflicted(fault.kind().text(), hit, start / 1e6, clock.now() / 1e6);

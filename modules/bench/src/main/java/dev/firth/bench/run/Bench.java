@@ -1,5 +1,7 @@
 package dev.firth.bench.run;
 
+import dev.firth.bench.model.FaultSchedule.Strike;
+import dev.firth.bench.model.FaultSchedule;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.bench.ClusterAccess;
@@ -105,7 +107,8 @@ public final class Bench {
     ClusterPlan plan = plan(scratch, outsideStore, security);
     Double cores = workload.nodeCores();
     CpuShares shares = cores == null ? null : scratch.hold(CpuShares.of(workload.nodes(), cores));
-    try (Testbed testbed = new Testbed(plan, workload.faults(), options.quickStore(), shares)) {
+    List<Fault> faults = FaultSchedule.of(workload).stream().map(Strike::fault).toList();
+    try (Testbed testbed = new Testbed(plan, faults, options.quickStore(), shares)) {
       testbed.reserve(scratch.isInMemory() ? sizing.reservedBytes() : 0);
       ClusterInfo.Store store = testbed.cluster().info().store();
       ClusterAccess access = testbed.access();

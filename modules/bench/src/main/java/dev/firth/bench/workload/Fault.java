@@ -8,7 +8,7 @@ import java.util.Locale;
 /**
  * Something that goes wrong during a run.
  *
- * @param count how many nodes, for {@link Target#RANDOM}
+ * @param count how many nodes, for {@link Target#RANDOM}, or how many faults make a chain
  * @param fraction the share of store requests that fail, for {@link Kind#STORE_ERRORS}
  * @param mbPerS what the link to the store carries, for {@link Kind#SLOW_STORE}
  * @param everyS if above 0, the fault comes again at this period until the load ends
@@ -46,7 +46,10 @@ public record Fault(
     @JsonProperty("kill-store")
     KILL_STORE,
     @JsonProperty("restart")
-    RESTART;
+    RESTART,
+    /** Kills, pauses and cuts of owners, heirs and committers, drawn 1 to 5 s apart. */
+    @JsonProperty("chain")
+    CHAIN;
 
     /** Whether the fault's target says which nodes it hits. */
     public boolean hitsNodes() {
@@ -65,6 +68,9 @@ public record Fault(
     HOT_OWNER,
     @JsonProperty("committer")
     COMMITTER,
+    /** The first heir of the node that the last fault hit. */
+    @JsonProperty("heir")
+    HEIR,
     @JsonProperty("random")
     RANDOM,
     @JsonProperty("third")

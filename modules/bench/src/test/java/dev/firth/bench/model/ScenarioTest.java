@@ -1,5 +1,6 @@
 package dev.firth.bench.model;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -69,6 +70,24 @@ class ScenarioTest {
     assertThat(FaultSchedule.of(scenario.workload()))
         .map(strike -> (int) strike.atS())
         .containsExactly(1, 6, 11, 16);
+  }
+
+  @Test
+  void aChainIsDrawnAsFaultsOfEveryKindOneToFiveSecondsApart() {
+    String json =
+        """
+        {"seconds": 200, "robots": 10, "connections": 1,
+         "streams": [{"name": "s", "tables": 1, "buckets": 4, "mb_per_s": 1}],
+         "faults": [{"at_s": 2, "do": "chain", "count": 40, "for_s": 9}]}
+        """;
+
+    List<FaultSchedule.Strike> strikes = FaultSchedule.of(WorkloadFile.parse(json, "test"));
+
+    assertThat(strikes).hasSize(40).allMatch(strike -> strike.fault().forS() == 9);
+    assertThat(strikes.stream().map(strike -> strike.fault().kind()).distinct()).hasSize(4);
+    assertThat(strikes.stream().map(strike -> strike.fault().target()).distinct()).hasSize(3);
+    assertThat(IntStream.range(1, 40).mapToObj(i -> strikes.get(i).atS() - strikes.get(i - 1).atS()))
+        .allMatch(gapS -> gapS >= 1 && gapS <= 5);
   }
 
   @Test
