@@ -1,9 +1,5 @@
 package dev.firth.cluster;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.firth.cluster.bundle.Bundles;
-import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.flush.InheritedRows;
 import dev.firth.cluster.flush.TableFlusher;
 import dev.firth.cluster.follow.BucketReader;
@@ -11,19 +7,13 @@ import dev.firth.cluster.follow.LogReader;
 import dev.firth.cluster.follow.Restores;
 import dev.firth.cluster.follow.Stamps;
 import dev.firth.cluster.membership.ClusterIdentity;
-import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.Heartbeat;
-import dev.firth.cluster.membership.Links;
-import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.OwnAddress;
 import dev.firth.cluster.membership.RejoinBackoff;
-import dev.firth.cluster.membership.Rendezvous;
 import dev.firth.cluster.membership.StallMeter;
 import dev.firth.cluster.membership.Upgrade;
 import dev.firth.cluster.placement.Placement;
 import dev.firth.cluster.tablechange.Closer;
-import dev.firth.cluster.tablechange.Doubler;
-import dev.firth.cluster.tablechange.Revisions;
 import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Histogram;
@@ -34,9 +24,7 @@ import dev.firth.store.DamagedException;
 import dev.firth.store.Priority;
 import dev.firth.store.Storage;
 import dev.firth.store.Store;
-import dev.firth.tables.Evidence;
 import dev.firth.tables.Owners;
-import dev.firth.tables.Peer;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.StreamTables;
 import dev.firth.tables.assembly.Tables;
@@ -48,10 +36,7 @@ import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import dev.firth.wire.Timeouts;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -63,7 +48,7 @@ import org.slf4j.LoggerFactory;
  * This process's membership of the cluster. It runs one {@link Incarnation} at a time, and starts a
  * new one when the last has been fenced. Used on the loop.
  */
-public final class Cluster implements Writes, Owners {
+public final class Cluster implements Writes {
   private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
 
   /** A table that cannot commit would hold a drain up for ever. */
@@ -102,8 +87,7 @@ public final class Cluster implements Writes, Owners {
   private final Counters counters = new Counters();
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Throwable> turnedAway = new CompletableFuture<>();
-  private final Map<String, Function<byte[], CompletableFuture<byte[]>>> letterHandlers =
-      new HashMap<>();
+  private final ClusterOwners owners = new ClusterOwners(this);
   private final StallMeter stalls;
   private final RejoinBackoff comeback;
   private final OwnAddress address;
@@ -114,11 +98,11 @@ public final class Cluster implements Writes, Owners {
   private boolean reached;
   private @Nullable CompletableFuture<Void> drained;
 
-  /** Tables and ownership each need the other, so the tables are built here, on this. */
+  /** Tables and ownership each need the other, so the tables are built here. */
   public Cluster(World world, Settings settings, Function<Owners, Tables> buildTables) {
     this.world = world;
     this.settings = settings;
-    this.tables = buildTables.apply(this);
+    this.tables = buildTables.apply(owners);
     this.streams = tables.streams();
     this.known =
         new KnownTables(streams, world.loop()::nowMs, settings.schemaBytes(), this::dropped);
@@ -139,10 +123,6 @@ public final class Cluster implements Writes, Owners {
             () ->
                 lastHeartbeat.requireOnStore(
                     current.context.self(), current.beats(), current.joined()));
-    serveLetters(Closer.STOP, request -> current.closer.stopAsked(request));
-    serveLetters(Doubler.CLOSE, request -> current.doubler.closeAsked(request));
-    serveLetters(Bundles.OPERATION, request -> current.bundles.askedByLetter(request));
-    serveLetters(Revisions.LEARN, request -> current.revisions.learnAsked(request));
   }
 
   /** Joins, and rejoins whenever it is fenced. Completes when it first takes writes. */
@@ -174,6 +154,10 @@ public final class Cluster implements Writes, Owners {
   /** Raises the level if every member can follow, and otherwise fails with a conflict. */
   public CompletableFuture<UpgradeStatus> finishUpgrade() {
     return Futures.done().thenCompose(_ -> serving().finishUpgrade());
+  }
+
+  public Owners owners() {
+    return owners;
   }
 
   public Tables tables() {
@@ -220,7 +204,7 @@ public final class Cluster implements Writes, Owners {
 
   /** Whether this node is the one that holds the cluster's clock to the store's. */
   public boolean keepsTime() {
-    return tends("clock");
+    return owners.tends("clock");
   }
 
   public Placement placement() {
@@ -254,7 +238,8 @@ public final class Cluster implements Writes, Owners {
   public CompletableFuture<BucketMap> buckets(TableName name) {
     return lookUp(name)
         .thenCompose(
-            table -> serving().atlas.map(table, tables.committer(name).orElse(self()).name()));
+            table ->
+                serving().atlas.map(table, tables.committer(name).orElse(owners.self()).name()));
   }
 
   /** Each bucket's owner, if it has one. Unlike {@link #buckets}, this assigns none. */
@@ -284,7 +269,8 @@ public final class Cluster implements Writes, Owners {
 
   private CompletableFuture<StreamTable> onceAnnounced(CompletableFuture<StreamTable> read) {
     return read.thenCompose(
-        table -> awaitRevision(table.ref(), table.layout().revision()).thenApply(_ -> table));
+        table ->
+            owners.awaitRevision(table.ref(), table.layout().revision()).thenApply(_ -> table));
   }
 
   @Override
@@ -333,163 +319,6 @@ public final class Cluster implements Writes, Owners {
   }
 
   @Override
-  public Peer self() {
-    return current.context.self().peer();
-  }
-
-  @Override
-  public List<Peer> members() {
-    return current.health.healthy().stream().map(Member::peer).toList();
-  }
-
-  @Override
-  public CompletableFuture<Located> locate(TableRef table, int bucket) {
-    return current
-        .directory
-        .locate(table, bucket)
-        .thenApply(read -> read.record())
-        .thenApply(
-            it -> new Located(requireNonNull(it.owner()).peer(), it.ids().through(), it.sinceMs()));
-  }
-
-  @Override
-  public boolean hasRoomForUpkeep() {
-    Backlog backlog = current.ingest.backlog();
-    return !current.ingest.shortOfRoom() && !backlog.behind() && !backlog.readsLate();
-  }
-
-  @Override
-  public boolean isSpare() {
-    return current.ingest.tables().stream().allMatch(table -> table.buckets().isEmpty());
-  }
-
-  @Override
-  public CompletableFuture<byte[]> callByLetter(
-      String incarnation, String operation, byte[] request) {
-    return current.router.letterCalls().call(incarnation, operation, request);
-  }
-
-  @Override
-  public void serveLetters(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {
-    letterHandlers.put(operation, handler);
-  }
-
-  @Override
-  public CompletableFuture<Ends> ends(TableRef table, List<Integer> buckets, long cutMs) {
-    // An answer would keep the committer waiting here for buckets that only heirs can hand on.
-    return inService().thenCompose(_ -> current.ends.find(table, buckets, cutMs));
-  }
-
-  @Override
-  public boolean reachesStore() {
-    return current.reachesStore();
-  }
-
-  @Override
-  public Condition condition(String incarnation) {
-    Health health = current.health;
-    return current
-        .roster
-        .member(incarnation)
-        .filter(health::seemsWell)
-        .map(member -> health.outOfReach(member) ? Condition.OUT_OF_REACH : Condition.WELL)
-        .orElse(Condition.UNWELL);
-  }
-
-  @Override
-  public boolean answers(String incarnation) {
-    return current.roster.member(incarnation).filter(current.health::answers).isPresent();
-  }
-
-  @Override
-  public void heard(String incarnation) {
-    current.roster.member(incarnation).ifPresent(current.health.links()::heard);
-  }
-
-  @Override
-  public boolean silent(String incarnation, long dueMs) {
-    Links links = current.health.links();
-    return current.roster.member(incarnation).map(peer -> links.silent(peer, dueMs)).orElse(true);
-  }
-
-  @Override
-  public List<Peer> heirs(String incarnation) {
-    return current.roster.member(incarnation).stream()
-        .flatMap(member -> current.health.heirs(member).stream())
-        .map(Member::peer)
-        .toList();
-  }
-
-  @Override
-  public void doubt(String incarnation) {
-    current.roster.member(incarnation).ifPresent(current.health::doubt);
-  }
-
-  @Override
-  public CompletableFuture<Void> close(TableRef table, int buckets) {
-    return current.closer.close(table, buckets);
-  }
-
-  @Override
-  public CompletableFuture<Void> finishDoubling(TableRef table) {
-    return current.doubler.finish(table);
-  }
-
-  @Override
-  public CompletableFuture<Void> awaitWriters(TableRef table, int buckets) {
-    return finishDoubling(table).thenCompose(_ -> current.router.awaitWriters(table, buckets));
-  }
-
-  @Override
-  public CompletableFuture<Void> announceRevision(TableRef table) {
-    return current.revisions.announce(table);
-  }
-
-  @Override
-  public CompletableFuture<Void> awaitRevision(TableRef table, int revision) {
-    return current.revisions.await(table, revision);
-  }
-
-  @Override
-  public CompletableFuture<Boolean> stoppedByDamage(
-      TableRef table, int buckets, @Nullable Peer committer) {
-    return current.closer.stoppedByDamage(table, buckets, committer);
-  }
-
-  @Override
-  public long awakeMs() {
-    return world.loop().nowMs() - stalls.wokeMs();
-  }
-
-  @Override
-  public CompletableFuture<List<Evidence>> evidence(TableRef table, int buckets) {
-    return current.directory.evidence(table, buckets);
-  }
-
-  @Override
-  public boolean tends(String name) {
-    return current.serving() && tender(name).filter(self()::equals).isPresent();
-  }
-
-  @Override
-  public Optional<Peer> tender(String name) {
-    List<Member> members = current.roster.members();
-    if (members.isEmpty()) {
-      return Optional.empty();
-    }
-    Member chosen = Rendezvous.choose(name, members);
-    return current.health.lingers(chosen)
-        ? current.health.heirs(chosen).stream().findFirst().map(Member::peer)
-        : Optional.of(chosen.peer());
-  }
-
-  @Override
-  public CompletableFuture<Boolean> frozen(String incarnation) {
-    return NodeRecord.read(world.storage(), incarnation)
-        .thenApply(found -> found.value().state() != NodeRecord.State.LIVE);
-  }
-
-  @Override
   public Answer ping() {
     if (!current.serving()) {
       return new Answer.Refusal(ErrorCode.UNAVAILABLE, notServing());
@@ -501,6 +330,14 @@ public final class Cluster implements Writes, Owners {
     }
     String why = awakeMs() < Timeouts.SILENT_MS ? " has been paused" : " cannot reach the store";
     return new Answer.Refusal(ErrorCode.UNAVAILABLE, settings.name() + why);
+  }
+
+  Incarnation current() {
+    return current;
+  }
+
+  long awakeMs() {
+    return world.loop().nowMs() - stalls.wokeMs();
   }
 
   /** A lone node is the only heir of its earlier incarnations, so it waits for those first. */
@@ -585,14 +422,14 @@ public final class Cluster implements Writes, Owners {
     Heartbeat heartbeat =
         new Heartbeat(context, world.pulseLoop(), world.pulseStore(), world.clock());
     return new Incarnation(
-        context, heartbeat, stalls, world.clock(), known, this, world.upgrade(), settings);
+        context, heartbeat, stalls, world.clock(), known, owners, world.upgrade(), settings);
   }
 
   private void join() {
     Incarnation joining = current;
     Lifetime life = joining.context.life();
     life.onEnd(this::rejoin);
-    current.router.letterCalls().serve(letterHandlers);
+    current.router.detours().calls().serve(owners.letterHandlers);
     Futures.on(
         joining.open().thenRun(() -> opened(joining)).thenCompose(_ -> joining.join(identity)),
         _ -> started.complete(null),

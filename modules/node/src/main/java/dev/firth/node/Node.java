@@ -97,16 +97,17 @@ public final class Node {
                     onceOpen(new TableMigration(loop, storage))));
     timekeeper = new Timekeeper(environment.loop(), storage, clock, cluster::keepsTime);
     tables = cluster.tables();
-    imports = new Imports(loop, storage, tables, cluster, settings.graceMs());
+    imports = new Imports(loop, storage, tables, cluster.owners(), settings.graceMs());
     upkeep =
         new Upkeep(
             loop,
             storage.at(Priority.UPKEEP),
             tables,
-            cluster,
+            cluster.owners(),
             environment.peers(),
             id -> standing(storage, id),
-            new OtherRowCopies(loop, storage.at(Priority.UPKEEP), cluster, environment.peers()),
+            new OtherRowCopies(
+                loop, storage.at(Priority.UPKEEP), cluster.owners(), environment.peers()),
             environment.allocator(),
             settings.graceMs());
   }
@@ -248,11 +249,11 @@ public final class Node {
 
   /** The nodes that seem well, in order of name. */
   public List<Peer> members() {
-    return cluster.members();
+    return cluster.owners().members();
   }
 
   public Membership membership() {
-    return cluster;
+    return cluster.owners();
   }
 
   public ClusterIdentity identity() {

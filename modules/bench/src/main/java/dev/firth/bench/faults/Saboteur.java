@@ -1,6 +1,5 @@
 package dev.firth.bench.faults;
 
-import java.util.concurrent.atomic.AtomicReference;
 import dev.firth.bench.Parallel;
 import dev.firth.bench.RunClock;
 import dev.firth.bench.check.Outages;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;

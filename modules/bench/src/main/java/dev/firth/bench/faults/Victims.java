@@ -1,15 +1,15 @@
 package dev.firth.bench.faults;
 
-import java.util.Comparator;
-import java.util.concurrent.atomic.AtomicReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.bench.model.FaultSchedule.Strike;
 import dev.firth.bench.model.TableModel;
 import dev.firth.client.Api;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -20,7 +20,8 @@ import java.util.stream.IntStream;
  * @param busiest the table whose hot owner and committer are meant
  * @param last the name of the node that the last fault hit
  */
-record Victims(List<String> names, TableModel busiest, Api api, Health health, AtomicReference<String> last) {
+record Victims(
+    List<String> names, TableModel busiest, Api api, Health health, AtomicReference<String> last) {
   List<Integer> of(Strike strike) {
     List<Integer> nodes = choose(strike);
     last.set(names.get(nodes.getLast()));
@@ -29,7 +30,8 @@ record Victims(List<String> names, TableModel busiest, Api api, Health health, A
 
   private List<Integer> choose(Strike strike) {
     return switch (strike.fault().target()) {
-      case HOT_OWNER -> named(strike, map -> map.path("buckets").path(busiest.hotBucket()).path("node"));
+      case HOT_OWNER ->
+          named(strike, map -> map.path("buckets").path(busiest.hotBucket()).path("node"));
       case COMMITTER -> named(strike, map -> map.path("committer"));
       case HEIR -> heir(strike);
       case RANDOM -> random(strike, strike.fault().count());
@@ -48,10 +50,14 @@ record Victims(List<String> names, TableModel busiest, Api api, Health health, A
     return health.isUp(node) ? List.of(node) : heir(strike);
   }
 
-  /** Members lie on a ring in the order of their IDs. Once the last victim has left it, any will do. */
+  /**
+   * Members lie on a ring in the order of their IDs. Once the last victim has left it, any will do.
+   */
   private List<Integer> heir(Strike strike) {
     List<String> ring =
-        api.get("/api/status").path("members").valueStream()
+        api.get("/api/status")
+            .path("members")
+            .valueStream()
             .sorted(Comparator.comparing(member -> member.path("id").asText()))
             .map(member -> member.path("name").asText())
             .toList();

@@ -1,13 +1,13 @@
 package dev.firth.bench.model;
 
-import java.util.SplittableRandom;
-import dev.firth.bench.workload.Fault.Target;
-import dev.firth.bench.workload.Fault.Kind;
 import dev.firth.bench.workload.Fault;
+import dev.firth.bench.workload.Fault.Kind;
+import dev.firth.bench.workload.Fault.Target;
 import dev.firth.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /** A workload's faults with their repeats and jitter worked out from its seed. */
 public final class FaultSchedule {

@@ -1,7 +1,5 @@
 package dev.firth.bench.run;
 
-import dev.firth.bench.model.FaultSchedule.Strike;
-import dev.firth.bench.model.FaultSchedule;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.bench.ClusterAccess;
@@ -10,6 +8,8 @@ import dev.firth.bench.Meeting;
 import dev.firth.bench.Parallel;
 import dev.firth.bench.Slice;
 import dev.firth.bench.faults.Testbed;
+import dev.firth.bench.model.FaultSchedule;
+import dev.firth.bench.model.FaultSchedule.Strike;
 import dev.firth.bench.model.Scenario;
 import dev.firth.bench.report.Report;
 import dev.firth.bench.workload.Fault;

@@ -56,7 +56,9 @@ public record Workload(
     }
     for (Fault fault : faults) {
       Rules.require(fault.atS() <= seconds, "a fault starts after the load has ended");
-      Rules.require(fault.count() <= nodes, "a fault's count is above the number of nodes");
+      Rules.require(
+          fault.count() <= nodes || fault.kind() == Fault.Kind.CHAIN,
+          "a fault's count is above the number of nodes");
     }
   }
 

@@ -1,12 +1,12 @@
 package dev.firth.bench.model;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.firth.bench.workload.WorkloadFile;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -86,7 +86,8 @@ class ScenarioTest {
     assertThat(strikes).hasSize(40).allMatch(strike -> strike.fault().forS() == 9);
     assertThat(strikes.stream().map(strike -> strike.fault().kind()).distinct()).hasSize(4);
     assertThat(strikes.stream().map(strike -> strike.fault().target()).distinct()).hasSize(3);
-    assertThat(IntStream.range(1, 40).mapToObj(i -> strikes.get(i).atS() - strikes.get(i - 1).atS()))
+    assertThat(
+            IntStream.range(1, 40).mapToObj(i -> strikes.get(i).atS() - strikes.get(i - 1).atS()))
         .allMatch(gapS -> gapS >= 1 && gapS <= 5);
   }
 

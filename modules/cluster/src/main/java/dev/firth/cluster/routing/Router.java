@@ -19,7 +19,6 @@ import dev.firth.runtime.Json;
 import dev.firth.runtime.MemoryUse;
 import dev.firth.runtime.Timing;
 import dev.firth.store.DamagedException;
-import dev.firth.tables.Membership;
 import dev.firth.tables.Owners;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Ask;
@@ -53,7 +52,6 @@ public final class Router {
 
   private final Context context;
   private final KnownTables tables;
-  private final Owners owners;
   private final Ingest ingest;
   private final Directory directory;
   private final Detours detours;
@@ -76,7 +74,6 @@ public final class Router {
       Health health) {
     this.context = context;
     this.tables = tables;
-    this.owners = owners;
     this.ingest = ingest;
     this.settled = new Tickets(context);
     this.memory = new ForwardingMemory(MemoryUse.FORWARDED_WRITES.of(context.bufferBytes()));
@@ -86,8 +83,7 @@ public final class Router {
     this.detours =
         new Detours(context, owners, health, (request, answer) -> submit(request, false, answer));
     this.quiet = new QuietOwners(context, this, health.links());
-    context.peers().serve(WRITTEN, this::writtenAsked);
-    owners.serveLetters(WRITTEN, this::writtenAsked);
+    detours.serve(WRITTEN, this::writtenAsked);
     directory.news().listen(this::heard);
     context
         .life()
@@ -101,10 +97,6 @@ public final class Router {
 
   public Detours detours() {
     return detours;
-  }
-
-  public LetterCalls letterCalls() {
-    return detours.calls();
   }
 
   /** See {@link Writes#submit}. */
@@ -217,7 +209,9 @@ public final class Router {
         .thenCompose(
             read -> {
               Member owner = requireNonNull(read.record().owner());
-              return context.isSelf(owner) ? writtenAsked(request) : askPeer(owner, request);
+              return context.isSelf(owner)
+                  ? writtenAsked(request)
+                  : detours.call(owner.peer(), WRITTEN, request, CALL_TIMEOUT_MS);
             })
         .exceptionallyCompose(
             error ->
@@ -229,17 +223,6 @@ public final class Router {
                         .sleep(Timing.TRIP_MS)
                         .thenCompose(_ -> askUntil(untilMs, table, bucket, request))
                     : CompletableFuture.failedFuture(error));
-  }
-
-  private CompletableFuture<byte[]> askPeer(Member owner, byte[] request) {
-    if (owners.condition(owner.id()) == Membership.Condition.OUT_OF_REACH) {
-      owners.doubt(owner.id());
-      return owners.callByLetter(owner.id(), WRITTEN, request);
-    }
-    CompletableFuture<byte[]> answer =
-        context.peers().call(owner.url(), WRITTEN, request, CALL_TIMEOUT_MS);
-    Futures.on(answer, _ -> {}, _ -> owners.doubt(owner.id()));
-    return answer;
   }
 
   private static boolean mayPass(Throwable error) {

@@ -16,6 +16,7 @@ import dev.firth.cluster.log.Segment;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.StoredRoster;
+import dev.firth.cluster.routing.Detours;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Timing;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * acknowledge a write meant for a new one of the same name.
  */
 public final class Closer {
-  public static final String STOP = "stop-table";
+  private static final String STOP = "stop-table";
 
   private static final String DAMAGED = "table-damaged";
 
@@ -55,7 +56,7 @@ public final class Closer {
 
   private final Context context;
   private final KnownTables tables;
-  private final Owners owners;
+  private final Detours detours;
   private final Ingest ingest;
   private final Directory directory;
   private final Health health;
@@ -64,7 +65,7 @@ public final class Closer {
   public Closer(
       Context context,
       KnownTables tables,
-      Owners owners,
+      Detours detours,
       Ingest ingest,
       Directory directory,
       Health health,
@@ -73,10 +74,10 @@ public final class Closer {
     this.health = health;
     this.context = context;
     this.tables = tables;
-    this.owners = owners;
+    this.detours = detours;
     this.ingest = ingest;
     this.directory = directory;
-    context.peers().serve(STOP, this::stopAsked);
+    detours.serve(STOP, this::stopAsked);
     context
         .peers()
         .serve(
@@ -191,7 +192,7 @@ public final class Closer {
             stopped ->
                 stopped
                     ? completedFuture(true)
-                    : hasStopped(owner, owners.callByLetter(owner.id(), STOP, request)))
+                    : hasStopped(owner, detours.calls().call(owner.id(), STOP, request)))
         .thenAccept(
             stopped -> {
               if (!stopped) {
@@ -237,7 +238,7 @@ public final class Closer {
   }
 
   /** Answers once this node acknowledges no more writes to the table. */
-  public CompletableFuture<byte[]> stopAsked(byte[] request) {
+  private CompletableFuture<byte[]> stopAsked(byte[] request) {
     Stop stop = Json.read(request, Stop.class);
     if (!stop.incarnation().equals(context.self().id())) {
       throw new FirthException(ErrorCode.NOT_OWNER, "This is another incarnation");

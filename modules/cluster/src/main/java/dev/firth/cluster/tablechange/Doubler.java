@@ -12,6 +12,7 @@ import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.cluster.directory.BucketRecords.Read;
 import dev.firth.cluster.directory.Directory;
 import dev.firth.cluster.move.Mover;
+import dev.firth.cluster.routing.Detours;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Timing;
@@ -37,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * doubling too, whose last swap leaves a tombstone.
  */
 public final class Doubler {
-  public static final String CLOSE = "close-for-doubling";
+  private static final String CLOSE = "close-for-doubling";
 
   private static final Logger LOG = LoggerFactory.getLogger(Doubler.class);
 
@@ -48,20 +49,20 @@ public final class Doubler {
 
   private final Context context;
   private final KnownTables tables;
-  private final Owners owners;
+  private final Detours detours;
   private final Directory directory;
   private final Mover mover;
   private final Map<TableRef, CompletableFuture<Void>> running = new HashMap<>();
   private final Map<Call, CompletableFuture<Void>> calls = new HashMap<>();
 
   public Doubler(
-      Context context, KnownTables tables, Owners owners, Directory directory, Mover mover) {
+      Context context, KnownTables tables, Detours detours, Directory directory, Mover mover) {
     this.context = context;
     this.tables = tables;
-    this.owners = owners;
+    this.detours = detours;
     this.directory = directory;
     this.mover = mover;
-    context.peers().serve(CLOSE, this::closeAsked);
+    detours.serve(CLOSE, this::closeAsked);
     directory.onClosed(this::help);
   }
 
@@ -76,7 +77,7 @@ public final class Doubler {
   }
 
   /** Answers at once. The caller learns from the records when the buckets are closed. */
-  public CompletableFuture<byte[]> closeAsked(byte[] request) {
+  private CompletableFuture<byte[]> closeAsked(byte[] request) {
     Close close = Json.read(request, Close.class);
     var _ = mover.split(close.table(), close.buckets(), close.dropping());
     // Nothing else may tell this node of a bucket that it has been given and has yet to adopt.
@@ -202,15 +203,7 @@ public final class Doubler {
 
   /** An owner that has been asked helps from then on, so it is asked again only after a while. */
   private CompletableFuture<Void> send(Call call) {
-    byte[] request = Json.write(call.close());
-    String id = call.owner().id();
-    if (owners.condition(id) == Owners.Condition.OUT_OF_REACH) {
-      var _ = owners.callByLetter(id, CLOSE, request);
-    }
-    Futures.on(
-        context.peers().call(call.owner().url(), CLOSE, request, Timeouts.SILENT_MS),
-        _ -> {},
-        _ -> owners.doubt(id));
+    var _ = detours.call(call.owner().peer(), CLOSE, Json.write(call.close()), Timeouts.SILENT_MS);
     return context.loop().sleep(Timeouts.SILENT_MS);
   }
 

@@ -8,6 +8,7 @@ import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.directory.BucketRecords.Read;
 import dev.firth.cluster.directory.Directory;
+import dev.firth.cluster.routing.Detours;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Timing;
@@ -31,7 +32,7 @@ import java.util.stream.IntStream;
  * name after the change, since any later owner reads the head as it adopts its bucket.
  */
 public final class Revisions {
-  public static final String LEARN = "learn-revision";
+  private static final String LEARN = "learn-revision";
 
   record Learn(String incarnation, TableRef table) {}
 
@@ -39,15 +40,18 @@ public final class Revisions {
   private final KnownTables tables;
   private final Owners owners;
   private final Directory directory;
+  private final Detours detours;
   private final Announcements announcements;
 
-  public Revisions(Context context, KnownTables tables, Owners owners, Directory directory) {
+  public Revisions(
+      Context context, KnownTables tables, Owners owners, Directory directory, Detours detours) {
+    this.detours = detours;
     this.context = context;
     this.tables = tables;
     this.owners = owners;
     this.directory = directory;
     this.announcements = new Announcements(context, this::tellOwners);
-    context.peers().serve(LEARN, this::learnAsked);
+    detours.serve(LEARN, this::learnAsked);
   }
 
   /** See {@link Owners#announceRevision}. */
@@ -88,7 +92,7 @@ public final class Revisions {
         .whenComplete((_, _) -> round.over = true);
   }
 
-  public CompletableFuture<byte[]> learnAsked(byte[] request) {
+  private CompletableFuture<byte[]> learnAsked(byte[] request) {
     Learn learn = Json.read(request, Learn.class);
     if (!learn.incarnation().equals(context.self().id())) {
       return failedFuture(new FirthException(ErrorCode.NOT_OWNER, "This is another incarnation"));
@@ -164,16 +168,10 @@ public final class Revisions {
 
     private CompletableFuture<Void> call(Peer node) {
       byte[] request = Json.write(new Learn(node.id(), table));
-      CompletableFuture<byte[]> answer;
-      if (node.id().equals(context.self().id())) {
-        answer = learnAsked(request);
-      } else if (owners.condition(node.id()) == Owners.Condition.OUT_OF_REACH) {
-        answer = owners.callByLetter(node.id(), LEARN, request);
-      } else {
-        answer = context.peers().call(node.url(), LEARN, request, Timeouts.SILENT_MS);
-        Futures.on(answer, _ -> {}, _ -> owners.doubt(node.id()));
-      }
-      return answer.thenAccept(_ -> {});
+      return (node.id().equals(context.self().id())
+              ? learnAsked(request)
+              : detours.call(node, LEARN, request, Timeouts.SILENT_MS))
+          .thenAccept(_ -> {});
     }
   }
 }
