@@ -9,7 +9,6 @@ import dev.firth.cluster.bundle.Verdict;
 import dev.firth.cluster.log.Note;
 import dev.firth.cluster.log.Part;
 import dev.firth.cluster.log.TableParts;
-import dev.firth.cluster.membership.Decisions;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Timing;
 import dev.firth.wire.ErrorCode;
@@ -37,7 +36,6 @@ final class Outcomes {
 
   private @Nullable Supplier<CompletableFuture<Verdict>> inquest;
   private @Nullable CompletableFuture<Verdict> verdict;
-  private Decisions recorded = Decisions.NONE;
   private long retryMs;
 
   Outcomes(Context context, String incarnation) {
@@ -47,19 +45,9 @@ final class Outcomes {
   }
 
   /** Takes what decides the bundles that the log's writer coordinated, and starts it. */
-  void sealed(Decisions frozen, Supplier<CompletableFuture<Verdict>> decide) {
-    recorded = frozen;
+  void sealed(Supplier<CompletableFuture<Verdict>> decide) {
     inquest = decide;
     seekVerdict();
-  }
-
-  /** Begins to read what other coordinators have decided of these parts. */
-  void readAhead(List<Part> parts) {
-    for (Part part : parts) {
-      if (part.tentative() instanceof Note.Tentative it && !it.coordinator().equals(incarnation)) {
-        var _ = outcomeNow(it);
-      }
-    }
   }
 
   boolean hasVerdict() {
@@ -125,9 +113,7 @@ final class Outcomes {
       Note.Tentative bundle, long sinceMs, CompletableFuture<?> wanted) {
     String coordinator = bundle.coordinator();
     if (coordinator.equals(incarnation)) {
-      return recorded.commits(bundle.bundle()) instanceof Boolean known
-          ? completedFuture(known)
-          : requireNonNull(verdict).thenApply(found -> found.commits(bundle.bundle()));
+      return requireNonNull(verdict).thenApply(found -> found.commits(bundle.bundle()));
     }
     CompletableFuture<StoredOutcomes> reading =
         readings.computeIfAbsent(coordinator, id -> read(id, null));

@@ -9,8 +9,6 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.bundle.Verdict;
 import dev.firth.cluster.checkpoint.Holdings;
-import dev.firth.cluster.directory.BucketRecords;
-import dev.firth.cluster.directory.BucketRecords.Read;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Part;
 import dev.firth.cluster.log.TableParts;
@@ -52,15 +50,6 @@ final class ReadAhead {
     }
   }
 
-  /**
-   * The records of a table's buckets. They may change at any time after, even once the log is
-   * sealed, which a swap of them finds out.
-   *
-   * @param epochs by bucket, the last that the log showed when they were read
-   * @param readMs the time of day before they were read
-   */
-  record Records(Map<Integer, Long> epochs, long readMs, CompletableFuture<List<Read>> reads) {}
-
   private record Reads(
       Progress progress,
       CompletableFuture<Holdings> holdings,
@@ -74,8 +63,6 @@ final class ReadAhead {
   private final DeadLog log;
   private final Outcomes outcomes;
   private final Map<TableRef, CompletableFuture<Rescue.Begun>> begun = new HashMap<>();
-
-  private final Map<TableRef, Records> records = new HashMap<>();
 
   /** The tables of which this reading may lack rows, each with the reason. */
   private final Map<TableRef, Throwable> incomplete = new HashMap<>();
@@ -114,7 +101,10 @@ final class ReadAhead {
   /** What has been read is an unbroken run of slots, so the sealed log will start with it. */
   void beginRescues() {
     if (reads instanceof Reads from) {
-      var _ = from.held().thenAcceptBoth(from.parts(), (held, parts) -> begin(from, held, parts));
+      Futures.on(
+          from.held().thenCombine(from.parts(), Held::before),
+          parts -> begin(from, parts),
+          _ -> {});
     }
   }
 
@@ -134,7 +124,7 @@ final class ReadAhead {
         (found, held) -> {
           sealed = true;
           List<Part> all = held.before(found.parts());
-          outcomes.sealed(progress.decisions(), () -> verdict(progress, all));
+          outcomes.sealed(() -> verdict(progress, all));
           return new Contents(progress, found.end(), TableRecovery.of(held.holdings(), all));
         });
   }
@@ -221,24 +211,6 @@ final class ReadAhead {
     return begun.containsKey(table);
   }
 
-  /** The records that were read beside the seal, unless the log has shown later epochs since. */
-  Records takeRecords(TableRecovery table) {
-    return records.remove(table.ref()) instanceof Records early
-            && early.epochs().equals(table.lastEpochs())
-        ? early
-        : readRecords(table);
-  }
-
-  private Records readRecords(TableRecovery table) {
-    Map<Integer, Long> epochs = table.lastEpochs();
-    BucketRecords stored = tools.directory().records();
-    return new Records(
-        epochs,
-        context.loop().wallMs(),
-        Futures.map(
-            epochs.entrySet(), it -> stored.readMarked(table.ref(), it.getKey(), it.getValue())));
-  }
-
   /** The rescue that was begun of a table, or a new one. */
   CompletableFuture<Rescue.Begun> takeRescue(TableRecovery table) {
     CompletableFuture<Rescue.Begun> early = begun.remove(table.ref());
@@ -268,7 +240,6 @@ final class ReadAhead {
     if (last != null && last.progress().equals(progress)) {
       return last;
     }
-    records.clear();
     // The owner has committed some of what the rescues began on.
     if (last != null && last.progress().replayStart() != progress.replayStart()) {
       begun.clear();
@@ -286,16 +257,11 @@ final class ReadAhead {
     return reads;
   }
 
-  private void begin(Reads from, Held held, List<Part> later) {
+  private void begin(Reads from, List<Part> parts) {
     if (sealed || !from.equals(reads)) {
       return;
     }
-    List<Part> parts = held.before(later);
     Map<TableRef, List<Part>> ours = ours(parts);
-    TableRecovery.of(held.holdings(), parts).stream()
-        .filter(table -> ours.containsKey(table.ref()))
-        .forEach(table -> records.computeIfAbsent(table.ref(), _ -> readRecords(table)));
-    ours.values().forEach(outcomes::readAhead);
     ours.keySet().removeAll(begun.keySet());
     ours.forEach(
         (table, its) -> begun.put(table, beginRescue(table, new TableParts(its).certain())));

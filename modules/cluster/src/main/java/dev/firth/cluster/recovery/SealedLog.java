@@ -7,6 +7,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Counters;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.NodeStatus;
+import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.cluster.directory.BucketRecords.Read;
 import dev.firth.cluster.directory.Directory;
 import dev.firth.cluster.log.Tail;
@@ -236,13 +237,18 @@ final class SealedLog {
   private CompletableFuture<Rescued> recover(TableRecovery logged) {
     requireUnderWay();
     ReadAhead from = source;
-    ReadAhead.Records records = from.takeRecords(logged);
+    BucketRecords records = tools.directory().records();
+    long readMs = context.loop().wallMs();
+    CompletableFuture<List<Read>> reading =
+        Futures.map(
+            logged.entries().keySet(),
+            bucket -> records.readMarked(logged.ref(), bucket, logged.lastEpoch(bucket)));
     return from.counted(logged, () -> troubled.add(logged.ref()))
         .thenCompose(
             table ->
                 Futures.both(
                     from.takeRescue(table),
-                    records.reads(),
+                    reading,
                     (begun, reads) ->
                         begun.head().isEmpty()
                             ? close(reads).thenApply(_ -> new Rescued(Futures.done()))
@@ -251,7 +257,7 @@ final class SealedLog {
                                     renew ->
                                         renew
                                             ? recover(logged)
-                                            : recover(table, begun, reads, records.readMs()))));
+                                            : recover(table, begun, reads, readMs))));
   }
 
   /**
@@ -270,7 +276,7 @@ final class SealedLog {
         : context.streams().require(table.ref().name(), unmet).thenApply(_ -> true);
   }
 
-  /** The records were read no earlier than {@code readMs}. */
+  /** The records were read after the seal, and no earlier than {@code readMs}. */
   private CompletableFuture<Rescued> recover(
       TableRecovery table, Rescue.Begun begun, List<Read> reads, long readMs) {
     List<Read> left = stillOwned(reads);

@@ -133,17 +133,17 @@ public record TableRecovery(
   /** Whether the log knows a bucket only from earlier epochs. A damaged segment may hide any. */
   public boolean heldOnlyBefore(int bucket, long epoch) {
     return entries.containsKey(bucket)
-        && held.stream().noneMatch(b -> b.bucket() == bucket && b.epoch() >= epoch)
-        && requireNonNull(entries.get(bucket)).stream().allMatch(e -> e.epoch() < epoch)
+        && lastEpoch(bucket) < epoch
         && parts.stream().noneMatch(Part::isUnreadable);
   }
 
-  /** For each bucket, the latest epoch in which the dead owner held it. Its record is no older. */
-  Map<Integer, Long> lastEpochs() {
-    Map<Integer, Long> epochs = new TreeMap<>();
-    held.forEach(bucket -> epochs.put(bucket.bucket(), bucket.epoch()));
-    entries.forEach((bucket, its) -> its.forEach(e -> epochs.merge(bucket, e.epoch(), Math::max)));
-    return epochs;
+  /** The latest epoch in which the dead owner held a bucket. Its record is no older. */
+  long lastEpoch(int bucket) {
+    return LongStream.concat(
+            held.stream().filter(b -> b.bucket() == bucket).mapToLong(Holdings.Bucket::epoch),
+            requireNonNull(entries.get(bucket)).stream().mapToLong(Entry::epoch))
+        .max()
+        .orElseThrow();
   }
 
   /**
