@@ -143,7 +143,7 @@ class ErasureStoriesTest {
     story.rig.start("node-3");
     story.until(() -> !Damages.damage(story).isEmpty());
     story.world.run(Damages.A_WHILE_MS);
-    Owners survivor = (Owners) story.rig.running().getFirst().node().writes();
+    Owners survivor = (Owners) story.rig.running().getFirst().node().membership();
     assertThat(IntStream.range(0, 64)).allMatch(duty -> survivor.tends("duty-" + duty));
 
     for (String table : List.of("frames", "other")) {
@@ -276,6 +276,6 @@ class ErasureStoriesTest {
   }
 
   private static boolean tends(Host host) {
-    return ((Owners) host.node().writes()).tends(Story.TABLE.toString());
+    return ((Owners) host.node().membership()).tends(Story.TABLE.toString());
   }
 }

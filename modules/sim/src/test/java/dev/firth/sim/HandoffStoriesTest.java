@@ -125,7 +125,7 @@ class HandoffStoriesTest {
         3_000);
     Host joining = story.rig.start("joining");
     story.world.run(100);
-    Owners owners = (Owners) joining.node().writes();
+    Owners owners = (Owners) joining.node().membership();
     var asked = Futures.enter(joining.loop(), () -> owners.locate(story.table.ref(), 0));
     story.until(asked::isDone);
     assertThat(asked).isCompletedExceptionally();

@@ -139,7 +139,7 @@ class MarkStoriesTest {
     Host any = story.rig.running().getFirst();
     var _ =
         Futures.enter(
-            any.loop(), () -> ((Owners) any.node().writes()).locate(story.table.ref(), 0));
+            any.loop(), () -> ((Owners) any.node().membership()).locate(story.table.ref(), 0));
     story.world.run(2_000);
     Runnable goBack = store(story).backUp(bucketKey(story));
     Host first = story.owner(0);

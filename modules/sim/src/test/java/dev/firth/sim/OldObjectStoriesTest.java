@@ -102,7 +102,8 @@ class OldObjectStoriesTest {
         Host host = story.rig.running().getFirst();
         var _ =
             Futures.enter(
-                host.loop(), () -> ((Owners) host.node().writes()).locate(story.table.ref(), 0));
+                host.loop(),
+                () -> ((Owners) host.node().membership()).locate(story.table.ref(), 0));
       }
       story.world.run(A_WHILE_MS);
       assertThat(store(story).peek(HEAD)).isEqualTo(old);

@@ -138,7 +138,7 @@ class UnseenDamageStoriesTest {
         call(
             story,
             story.rig.running().getFirst(),
-            n -> ((Owners) n.writes()).locate(story.table.ref(), 0));
+            n -> ((Owners) n.membership()).locate(story.table.ref(), 0));
     story.world.run(5_000);
     Stream stream = story.stream(0).via(story.owner(0).name()).patient();
     story.faults.hide(bucketKey(story)::equals, FOREVER);

@@ -45,7 +45,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Router {
   private static final String WRITTEN = "written";
-  private static final long CALL_TIMEOUT_MS = 5_000;
 
   /** With {@code afterRespite}, it is answered only once the table's writers have caught up. */
   record Question(TableRef table, int bucket, List<String> ids, boolean afterRespite) {}
@@ -211,7 +210,7 @@ public final class Router {
               Member owner = requireNonNull(read.record().owner());
               return context.isSelf(owner)
                   ? writtenAsked(request)
-                  : detours.call(owner.peer(), WRITTEN, request, CALL_TIMEOUT_MS);
+                  : detours.call(owner.peer(), WRITTEN, request);
             })
         .exceptionallyCompose(
             error ->

@@ -203,7 +203,7 @@ public final class Doubler {
 
   /** An owner that has been asked helps from then on, so it is asked again only after a while. */
   private CompletableFuture<Void> send(Call call) {
-    var _ = detours.call(call.owner().peer(), CLOSE, Json.write(call.close()), Timeouts.SILENT_MS);
+    var _ = detours.call(call.owner().peer(), CLOSE, Json.write(call.close()));
     return context.loop().sleep(Timeouts.SILENT_MS);
   }
 

@@ -170,7 +170,7 @@ public final class Revisions {
       byte[] request = Json.write(new Learn(node.id(), table));
       return (node.id().equals(context.self().id())
               ? learnAsked(request)
-              : detours.call(node, LEARN, request, Timeouts.SILENT_MS))
+              : detours.call(node, LEARN, request))
           .thenAccept(_ -> {});
     }
   }

@@ -78,7 +78,7 @@ public final class Api {
   void locateOnJoiningNodes(TableRef table, int bucket) {
     for (Host host : network.hosts()) {
       if (host.alive() && !host.started()) {
-        Owners owners = (Owners) host.node().writes();
+        Owners owners = (Owners) host.node().membership();
         var _ = Futures.enter(host.loop(), () -> owners.locate(table, bucket));
       }
     }
