@@ -3,8 +3,8 @@
  * seals another's.
  *
  * <p>One segment carries the shares of all the node's buckets. It closes after 60 ms, and always at
- * 8 MiB. To save puts, it stays open for 120 ms in a cluster of 32 nodes, 180 ms with 48 and 240 ms
- * with 64 or more, unless writers are catching up. Up to 24 puts are in flight at once, and later
+ * 8 MiB. Where that saves many puts or scarce CPU, it stays open for up to 240 ms while an earlier
+ * one is on its way. Up to 24 puts are in flight at once, and later
  * segments queue. Only the unbroken prefix is acknowledged. So one slow key would delay every
  * write, which {@code SlowSlots} avoids by filling such slots early with empty segments.
  *

@@ -71,7 +71,16 @@ class LogTest {
   }
 
   @Test
+  void aFewLogsWithCpuToSpareDoNotGather() {
+    log.setPace(16, false);
+    store.hold(key(0));
+
+    assertThat(segmentsIn2400Ms(10)).as("all that may be in flight").isEqualTo(24);
+  }
+
+  @Test
   void smallSegmentsGatherOnlyWhileAnEarlierOneIsOnItsWay() {
+    log.setPace(64, false);
     assertThat(segmentsIn2400Ms(10)).as("on a store that answers at once").isBetween(39L, 41L);
 
     store.hold(key(log.openSlot()));
@@ -80,6 +89,7 @@ class LogTest {
 
   @Test
   void largeSegmentsDoNotWaitForEarlierOnes() {
+    log.setPace(64, false);
     store.hold(key(0));
 
     assertThat(segmentsIn2400Ms(400_000)).isBetween(19L, 21L);
@@ -87,6 +97,7 @@ class LogTest {
 
   @Test
   void aMoveDoesNotWaitForASegmentToGatherMore() {
+    log.setPace(1, true);
     store.hold(key(0));
     append(TABLE, 10);
     loop.advance(SEGMENT_MS);
