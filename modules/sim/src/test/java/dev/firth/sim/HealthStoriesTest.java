@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,6 +39,25 @@ class HealthStoriesTest {
     story.write(story.stream(0).via(story.rig.running().getFirst().name()));
     assertThat(story.world.nowMs() - killedMs).isLessThan(2_500);
     story.end();
+  }
+
+  @Test
+  void aPausedOwnerIsFrozenSoonWhateverThePhaseOfItsHeartbeats() {
+    for (long seed = 0; seed < 16; seed += 2) {
+      Story story = new Story(seed, 1);
+      Stream stream = story.stream(0);
+      story.writeFor(stream, 3_000);
+      story.world.run(25 * seed);
+      story.faults.pause(story.owner(0), 1_200);
+      story.writeFor(stream, 8_000);
+      assertThat(story.count("an heir freezes a record")).as("after a short stall").isZero();
+
+      story.world.run(25 * seed);
+      story.faults.pause(story.owner(0), FOREVER);
+      long pausedMs = story.world.nowMs();
+      story.untilMarked("an heir freezes a record");
+      assertThat(story.world.nowMs() - pausedMs).isLessThan(1_900);
+    }
   }
 
   @ParameterizedTest

@@ -22,7 +22,10 @@ public final class Watch {
   /** When the last read of the store was sent that showed nothing newer. */
   private long confirmedMs = NEVER;
 
+  /** When it last answered, and which heartbeat it then showed. */
   private long answeredMs = NEVER;
+
+  private long answeredBeat;
 
   /** Whether it had any bucket by its last answer. */
   private boolean owns;
@@ -98,6 +101,7 @@ public final class Watch {
   void probed(Outcome outcome, long nowMs) {
     if (outcome instanceof Outcome.Answered answer) {
       answeredMs = nowMs;
+      answeredBeat = answer.record().value().counter();
       owns = answer.said().owns();
       landing = answer.said().landing();
       goneMs = NEVER;
@@ -166,6 +170,22 @@ public final class Watch {
   /** For how long reads of the store have shown no change, counting from no earlier than given. */
   long silenceMs(long fromMs) {
     return record == null || !near ? 0 : confirmedMs - Math.max(aliveMs, fromMs);
+  }
+
+  /**
+   * For how long an owner has been stopped, or 0 if it may be running. One heartbeat can land after
+   * a node has stopped, so that shows no later life than its last answer. A recent read is enough,
+   * as a freeze fails by itself if another has landed since.
+   */
+  long stoppedMs(long fromMs, long nowMs) {
+    boolean stopped =
+        near
+            && owns
+            && record != null
+            && record.value().counter() <= answeredBeat + 1
+            && nowMs - confirmedMs <= Timing.BEAT_MS
+            && nowMs - answeredMs > Timing.LATE_MS + Timing.TRIP_MS;
+    return stopped ? nowMs - Math.max(answeredMs, fromMs) : 0;
   }
 
   private void learn(Stored<NodeRecord> seen, long nowMs) {
