@@ -40,6 +40,22 @@ def test_every_promise_holds_under_faults(tmp_path: Path) -> None:
 
 
 @pytest.mark.timed
+def test_a_cluster_that_is_to_be_cut_starts_behind_its_relays(tmp_path: Path) -> None:
+    cut = {"at_s": 0, "do": "cut-peers", "for_s": 0.2}
+    workload = {**json.loads(SHORT.read_text()), "seconds": 2, "faults": [cut], "imports": []}
+    workload_file = tmp_path / "workload.json"
+    workload_file.write_text(json.dumps(workload))
+    command = [FIRTH, "bench", str(workload_file), "--quick-store", "--warm-up", "2", "--json"]
+
+    done = subprocess.run(
+        command, env=clean_environment(), capture_output=True, text=True, timeout=200
+    )
+
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert len(json.loads(done.stdout)["faults"]) == 1
+
+
+@pytest.mark.timed
 def test_shards_that_meet_on_the_store_give_one_verdict(
     cluster: DevCluster, tmp_path: Path
 ) -> None:

@@ -43,8 +43,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /** What a caller adds to the commands of the processes. */
   public interface Extras {
-    /** More of the environment for a node, given the store that it will use. */
-    default Map<String, String> nodeEnvironment(int index, ClusterInfo.Store store) {
+    /** More of the environment for a node, given its HTTP port and the store that it will use. */
+    default Map<String, String> nodeEnvironment(int index, int port, ClusterInfo.Store store) {
       return Map.of();
     }
 
@@ -197,7 +197,7 @@ public final class LocalCluster implements AutoCloseable {
         "FIRTH_ENDPOINT", standIn ? storeUrl(index % plan.storeProcesses()) : store.endpoint());
     environment.put("AWS_ACCESS_KEY_ID", standIn ? name : store.accessKey());
     environment.put("AWS_SECRET_ACCESS_KEY", store.secretKey());
-    environment.putAll(extras.nodeEnvironment(index, store));
+    environment.putAll(extras.nodeEnvironment(index, httpPort(index), store));
     List<String> flags =
         new ArrayList<>(
             List.of(

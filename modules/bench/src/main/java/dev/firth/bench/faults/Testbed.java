@@ -72,9 +72,6 @@ public final class Testbed implements AutoCloseable {
     }
     cluster = LocalCluster.start(plan, new Extras());
     ClusterInfo info = cluster.info();
-    for (int node = 0; node < nodeRelays.size(); node++) {
-      nodeRelays.get(node).forwardTo(URI.create(info.nodes().get(node).http()));
-    }
     URI endpoint = URI.create(info.store().endpoint());
     admin = outside == null ? new StandInAdmin(endpoint, info.store().secretKey()) : null;
     storeFaults = admin == null ? null : new StoreFaults(admin);
@@ -94,9 +91,11 @@ public final class Testbed implements AutoCloseable {
 
   private final class Extras implements LocalCluster.Extras {
     @Override
-    public Map<String, String> nodeEnvironment(int node, ClusterInfo.Store store) {
+    public Map<String, String> nodeEnvironment(int node, int port, ClusterInfo.Store store) {
       Map<String, String> settings = new HashMap<>();
       if (!nodeRelays.isEmpty()) {
+        // A node is not ready until a peer has reached it.
+        nodeRelays.get(node).forwardTo(URI.create("http://127.0.0.1:" + port));
         settings.put("FIRTH_ADVERTISE", nodeRelays.get(node).address());
       }
       if (!storeRelays.isEmpty()) {
