@@ -17,7 +17,6 @@ import dev.firth.cluster.placement.Placement;
 import dev.firth.cluster.recovery.TableRecovery;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.SharedReads;
-import dev.firth.runtime.Timing;
 import dev.firth.tables.BucketClosed;
 import dev.firth.tables.Evidence;
 import dev.firth.tables.Owners;
@@ -62,7 +61,6 @@ public final class Directory {
   private final Map<Member, Map<TableRef, TableRecovery>> sealedLogs = new HashMap<>();
 
   private final SharedReads<String, NodeRecord.State> states;
-  private final LivePolls polls;
   private Consumer<TableRef> onClosed = _ -> {};
   private Consumer<Member> unlisted = _ -> {};
 
@@ -85,12 +83,6 @@ public final class Directory {
     this.states =
         new SharedReads<>(
             id -> NodeRecord.read(context.storage(), id).thenApply(r -> r.value().state()));
-    // A read itself takes up to a trip.
-    this.polls =
-        new LivePolls(
-            context.loop(),
-            () -> roster.sharedReadPauseMs() - Timing.TRIP_MS,
-            id -> states.read(id).thenApply(NodeRecord.State.LIVE::equals));
     this.news =
         new OwnerNews(
             context,
@@ -193,9 +185,9 @@ public final class Directory {
     return states.read(member.id()).thenApply(NodeRecord.State.LIVE::equals);
   }
 
-  /** As {@link #live}, for those who ask over and over. The answer may be a little old. */
+  /** As {@link #live}, for those who ask over and over. One that answers needs no read. */
   public CompletableFuture<Boolean> seemsLive(Member member) {
-    return polls.seemsLive(member.id());
+    return health.answers(member) ? completedFuture(true) : live(member);
   }
 
   /** Takes note of everything that a sealed incarnation may have written to. */
