@@ -81,11 +81,6 @@ public final class Fixtures {
     }
 
     @Override
-    public long longestWaitMs() {
-      return 0;
-    }
-
-    @Override
     public boolean isBackedUp() {
       return false;
     }

@@ -123,7 +123,6 @@ final class MessageCodec {
         .writeInt(proposal.buckets())
         .writeLong(proposal.grantedCost())
         .writeLong(proposal.patienceMs())
-        .writeLong(proposal.waitedMs())
         .writeBoolean(proposal.thorough());
     putList(out, proposal.writes(), MessageCodec::putProposedWrite);
   }
@@ -132,7 +131,6 @@ final class MessageCodec {
     return new Proposal(
         in.getLong(),
         in.getInt(),
-        in.getLong(),
         in.getLong(),
         in.getLong(),
         flag(in),

@@ -20,9 +20,6 @@ public interface Coordination {
 
   boolean isEmpty();
 
-  /** For how long the oldest unanswered write has been here. */
-  long longestWaitMs();
-
   /** Whether so much waits here that further writes should stay with their senders. */
   boolean isBackedUp();
 }

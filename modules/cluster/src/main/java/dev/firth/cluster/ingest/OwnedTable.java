@@ -73,7 +73,6 @@ public final class OwnedTable implements KnownTable.Owner {
   final Grants grants;
   final Settlement settlement;
   final Reservations reservations;
-  private final Respite respite;
   private final Repeats repeats = new Repeats();
   private final Tickets tickets;
   private final Coordination coordination;
@@ -114,7 +113,6 @@ public final class OwnedTable implements KnownTable.Owner {
 
     this.settlement = new Settlement(this);
     this.reservations = new Reservations(this);
-    this.respite = new Respite(this);
     this.coordination = coordinators.apply(this);
     known.ownedBy(this);
   }
@@ -166,7 +164,6 @@ public final class OwnedTable implements KnownTable.Owner {
     }
     spentEpochs[bucket.number()] = bucket.epoch();
     buckets[bucket.number()] = bucket;
-    respite.handedOff(bucket.epoch());
     flusher.hold(bucket.number(), bucket.nextOffset());
   }
 
@@ -359,10 +356,6 @@ public final class OwnedTable implements KnownTable.Owner {
         false,
         lingerMs,
         parts);
-  }
-
-  public Respite respite() {
-    return respite;
   }
 
   public Repeats repeats() {

@@ -10,7 +10,6 @@ import java.util.List;
  * @param buckets the N under which the writes were split
  * @param grantedCost the room that this owner still keeps for it, or 0
  * @param patienceMs within this time the rows follow, if they do
- * @param waitedMs see {@link Coordination#longestWaitMs}
  * @param thorough whether asking again is slow, so that owners wait for their lookups and make them
  *     in every bucket
  */
@@ -19,7 +18,6 @@ public record Proposal(
     int buckets,
     long grantedCost,
     long patienceMs,
-    long waitedMs,
     boolean thorough,
     List<Write> writes) {
   public static final int HOME_ELSEWHERE = -1;

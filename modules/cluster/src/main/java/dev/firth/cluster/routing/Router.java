@@ -46,8 +46,7 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
   private static final String WRITTEN = "written";
 
-  /** With {@code afterRespite}, it is answered only once the table's writers have caught up. */
-  record Question(TableRef table, int bucket, List<String> ids, boolean afterRespite) {}
+  record Question(TableRef table, int bucket, List<String> ids) {}
 
   private final Context context;
   private final KnownTables tables;
@@ -175,29 +174,33 @@ public final class Router {
 
   /** See {@link Writes#written}. */
   public CompletableFuture<List<Boolean>> written(TableRef table, int bucket, List<String> ids) {
-    byte[] request = Json.write(new Question(table, bucket, ids, false));
+    byte[] request = Json.write(new Question(table, bucket, ids));
     return askUntil(context.loop().nowMs() + Timeouts.HOLD_MS, table, bucket, request)
         .thenApply(answer -> List.of(Json.read(answer, Boolean[].class)));
   }
 
-  /** See {@link Owners#awaitWriters}. Only an owner that takes writes answers a question. */
+  /**
+   * See {@link Owners#awaitWriters}. Only an owner that takes writes answers a question. No route
+   * or client then pauses for longer than a silence, after which its write must get through.
+   */
   public CompletableFuture<Void> awaitWriters(TableRef table, int buckets) {
     long untilMs = context.loop().nowMs() + Timeouts.HANDOFF_MS;
     return Futures.each(
-        IntStream.range(0, buckets).boxed().toList(),
-        bucket ->
-            directory
-                .peek(table, bucket)
-                .thenCompose(
-                    read ->
-                        read.record().epoch() == 0
-                            ? Futures.done()
-                            : askUntil(
-                                    untilMs,
-                                    table,
-                                    bucket,
-                                    Json.write(new Question(table, bucket, List.of(), true)))
-                                .thenAccept(_ -> {})));
+            IntStream.range(0, buckets).boxed().toList(),
+            bucket ->
+                directory
+                    .peek(table, bucket)
+                    .thenCompose(
+                        read ->
+                            read.record().epoch() == 0
+                                ? Futures.done()
+                                : askUntil(
+                                        untilMs,
+                                        table,
+                                        bucket,
+                                        Json.write(new Question(table, bucket, List.of())))
+                                    .thenAccept(_ -> {})))
+        .thenCompose(_ -> context.loop().sleep(Timeouts.SILENT_MS + Timeouts.OVERDUE_MS));
   }
 
   /** A question waits for a bucket's next owner for as long as a write does. */
@@ -353,8 +356,7 @@ public final class Router {
         .thenCompose(
             _ -> {
               OwnedBucket bucket = ingest.accepting(question.table(), question.bucket());
-              if (bucket == null
-                  || (question.afterRespite() && !bucket.table().respite().isOver())) {
+              if (bucket == null) {
                 throw changingHands();
               }
               return ingest

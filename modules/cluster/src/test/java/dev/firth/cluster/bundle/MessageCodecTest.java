@@ -33,7 +33,7 @@ final class MessageCodecTest {
             "coordinator",
             List.of(6L, Long.MAX_VALUE),
             new TableRef(new UUID(7, 8), new TableName("a.b", "c")),
-            new Proposal(9, 10, 11, 12, 13, true, List.of(proposed)),
+            new Proposal(9, 10, 11, 12, true, List.of(proposed)),
             new BundlePart(
                 14, 15, 16, true, List.of(new BundlePart.Write("w", 17, 18, 19, basis, 2))));
     Parcel parcel =
