@@ -57,6 +57,9 @@ public final class Directory {
   private final Map<BucketLoad.Key, CompletableFuture<Read>> locating = new HashMap<>();
   private final Map<OwnerNews.Change, CompletableFuture<Void>> adopting = new HashMap<>();
 
+  /** For each of the incarnations below, the nodes that have shown that they can succeed it. */
+  private final Map<Member, CompletableFuture<List<Member>>> takers = new HashMap<>();
+
   /** What the sealed incarnations that this node is taking over have left. */
   private final Map<Member, Map<TableRef, TableRecovery>> sealedLogs = new HashMap<>();
 
@@ -169,7 +172,13 @@ public final class Directory {
     Member last = read.record().owner();
     List<Member> healthy =
         health.healthy().stream().filter(m -> last == null || !m.url().equals(last.url())).toList();
-    return healthy.isEmpty() ? List.of(context.self()) : healthy;
+    List<Member> ready =
+        takersOf(read).getNow(List.of()).stream().filter(healthy::contains).toList();
+    return !ready.isEmpty() ? ready : healthy.isEmpty() ? List.of(context.self()) : healthy;
+  }
+
+  private CompletableFuture<List<Member>> takersOf(Read read) {
+    return takers.getOrDefault(read.record().owner(), completedFuture(List.of()));
   }
 
   /**
@@ -191,7 +200,8 @@ public final class Directory {
   }
 
   /** Takes note of everything that a sealed incarnation may have written to. */
-  public void sealed(Member dead, List<TableRecovery> left) {
+  public void sealed(Member dead, List<TableRecovery> left, CompletableFuture<List<Member>> ready) {
+    takers.put(dead, ready);
     sealedLogs.put(dead, left.stream().collect(toMap(TableRecovery::ref, table -> table)));
   }
 
@@ -204,6 +214,7 @@ public final class Directory {
 
   public void forgetSealedExcept(Collection<Member> kept) {
     sealedLogs.keySet().retainAll(kept);
+    takers.keySet().retainAll(kept);
 
     wanted.forgetExcept(kept);
   }
@@ -330,7 +341,7 @@ public final class Directory {
         // Only a bucket that has no owner waits for the planner. Failover never does.
         read.record().owner() == null
             ? placement.chooseFirst(table.outline(), read.bucket(), candidates(read))
-            : completedFuture(place(read, table.outline())),
+            : takersOf(read).thenApply(_ -> place(read, table.outline())),
         (_, chosen) -> handOver(table, read, chosen));
   }
 

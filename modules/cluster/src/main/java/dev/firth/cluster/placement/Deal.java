@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /**
  * Shares out the buckets of a node that has died or is leaving among the rest of its cell, in
  * proportion to their room. What does not fit there goes to other nodes. It is a pure function of
- * the plan, so nobody is asked, and the shares of nodes that leave together add up evenly.
+ * the plan and of who is ready, so the shares of nodes that leave together add up evenly.
  */
 final class Deal {
   /** The planner would have to relieve a cell that is fuller than this. */

@@ -11,7 +11,7 @@
  * two pure functions: {@code Cells} makes the next plan, and {@code Packing} chooses the moves.
  *
  * <p>Failover never waits for the planner. Heirs {@code Deal} a dead node's buckets out in its cell
- * by their own copy of the plan, and ask nobody.
+ * by their own copy of the plan, among the nodes that say that they are ready.
  *
  * <p>journal/decisions/cells-and-one-planner.md and planner-under-pressure.md have the measurements
  * behind each rule.

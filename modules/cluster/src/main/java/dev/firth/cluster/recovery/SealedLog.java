@@ -100,7 +100,7 @@ final class SealedLog {
     this.cause = cause;
     this.queue = new RecoveryQueue(context.loop());
     contents.tables().forEach(table -> phases.put(table.ref(), Phase.WAITING));
-    tools.directory().sealed(dead, contents.tables());
+    tools.directory().sealed(dead, contents.tables(), takers);
     List<BucketLoad> logged = contents.tables().stream().flatMap(TableRecovery::costs).toList();
     Placement placement = tools.directory().placement();
     long load = contents.progress().load();
