@@ -194,11 +194,6 @@ final class Connections {
     }
   }
 
-  /** The next review opens the connection, so a node's clients do not all dial at once. */
-  void goDirect(Route route, long nowMs) {
-    traffic.urge(route, nowMs);
-  }
-
   /** Now and then, brings the connections in line with the traffic. */
   void review(long nowMs) {
     if (nowMs < reviewAtMs || home == null) {

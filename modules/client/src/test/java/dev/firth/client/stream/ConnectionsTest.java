@@ -118,18 +118,13 @@ class ConnectionsTest {
   }
 
   @Test
-  void anOwnerOfAFewWritesGetsAConnectionOnlyOnceTheForwarderAsks() {
+  void aFullForwarderSetsOffNoDialsForStrayWrites() {
     int[] turn = {0};
-    IntSupplier mostlyOne = () -> ++turn[0] % 50 == 0 ? 1 : 0;
-    writeFor(60, 100, mostlyOne);
-    assertThat(connected()).containsExactly(url(0));
-
     forwardersAreShort = true;
-    writeFor(10, 100, mostlyOne);
-    assertThat(connected()).containsExactly(url(0), url(1));
+    writeFor(120, 100, () -> ++turn[0] % 50 == 0 ? 1 + turn[0] / 50 % 5 : 0);
 
-    writeFor(125, 100, () -> 0);
     assertThat(connected()).containsExactly(url(0));
+    assertThat(net.links).hasSizeLessThan(3);
   }
 
   @Test
