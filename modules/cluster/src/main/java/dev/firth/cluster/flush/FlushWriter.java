@@ -1,8 +1,5 @@
 package dev.firth.cluster.flush;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-
 import dev.firth.cluster.Context;
 import dev.firth.rowformat.LoggedRows;
 import dev.firth.rows.EncodedFile;
@@ -44,8 +41,10 @@ public final class FlushWriter {
         AtomicBoolean mixedKeys,
         ByteBufAllocator allocator) {
       ranges = ranges(rows);
-      Map<Integer, List<LoggedRows>> bySpec =
-          rows.stream().collect(groupingBy(LoggedRows::specId, TreeMap::new, toList()));
+      Map<Integer, List<LoggedRows>> bySpec = new TreeMap<>();
+      for (LoggedRows share : rows) {
+        bySpec.computeIfAbsent(share.specId(), _ -> new ArrayList<>()).add(share);
+      }
       try {
         bySpec.forEach(
             (specId, shares) ->

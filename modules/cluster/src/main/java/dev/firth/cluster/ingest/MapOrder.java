@@ -85,16 +85,16 @@ final class MapOrder {
       revision = layout.revision();
       bySchema.clear();
     }
+    if (bySchema.get(schemaId) instanceof Optional<Spellings> known) {
+      return known.orElse(null);
+    }
     Schema schema = layout.schemas().get(schemaId);
     if (schema == null) {
       return null;
     }
-    return bySchema
-        .computeIfAbsent(
-            schemaId,
-            _ ->
-                Optional.ofNullable(TypeUtil.find(schema, Type::isMapType))
-                    .map(_ -> new Spellings(RowSchema.of(layout, schemaId))))
-        .orElse(null);
+    boolean hasMaps = TypeUtil.find(schema, Type::isMapType) != null;
+    Spellings spellings = hasMaps ? new Spellings(RowSchema.of(layout, schemaId)) : null;
+    bySchema.put(schemaId, Optional.ofNullable(spellings));
+    return spellings;
   }
 }
