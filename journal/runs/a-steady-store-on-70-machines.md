@@ -27,3 +27,7 @@ It did not collapse, and four of five cells paid off each fault's backlog in abo
 - **Writes waited 15 to 26 s before any fault,** from 1,300 MB/s on, while the planner made 230 handovers in a minute.
 - **A node's threads wait for a core two or three times as long as they run,** on a machine that is 40% idle. The network's tunnel takes more CPU than the node. So the node's own figures say little about its room.
 - **After the pause, the hot table's rows waited for a takeover of 4.0 s and then for its tail,** which is about 150 MB.
+
+## One cell
+
+The next question: without shared flushes, and with a window that never shuts, does the hot bucket's owner pay off a backlog? One cell answers that at a sixth of the cost: 16 nodes with `frames_0`, `frames_7` and a fifth of the light tables, all 40,000 robots and 200 gateways, and a tenth of the imports. The faults come at 20, 65 and 95 s, and the last kills two nodes.
