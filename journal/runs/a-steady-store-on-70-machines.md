@@ -31,3 +31,5 @@ It did not collapse, and four of five cells paid off each fault's backlog in abo
 ## One cell
 
 The next question: without shared flushes, and with a window that never shuts, does the hot bucket's owner pay off a backlog? One cell answers that at a sixth of the cost: 16 nodes with `frames_0`, `frames_7` and a fifth of the light tables, all 40,000 robots and 200 gateways, and a tenth of the imports. The faults come at 20, 65 and 95 s, and the last kills two nodes.
+
+At 05f69b4d it took all 428 MB/s. The longest wait was 8.7 s at the pause, 4.9 and 5.1 s at the kills, and about 2 s otherwise. Its rows were not checked. That cost 12 core-hours. Does the same hold with five cells, whose nodes share tables and the store?
