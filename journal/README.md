@@ -104,6 +104,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Nodes run on the store's clock](decisions/nodes-run-on-the-stores-clock.md). *Partly superseded: nodes [take the time from each other](bugs/store-machines-disagree.md).*
 - [Why 3,000 small busy tables make 4,300 puts a second](decisions/puts-of-a-quiet-table.md)
 - [A cheaper version](decisions/cheaper-versions.md): counts, and a design that is not built
+- [Readers wait for a version](decisions/waiting-for-versions.md), and why puts did not fall
 - [A node checks its clock before it dates a segment](decisions/checking-the-clock.md)
 
 ## Changing and dropping tables

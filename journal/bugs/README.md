@@ -206,6 +206,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 
 ## Compaction, garbage and erasure
 
+- [The collector fell behind, and the store kept growing](collector-fell-behind.md)
 - [An erasure passed over rescued fields](erasure-passed-over-rescued-fields.md)
 - [One table's collector deleted files that another had added](borrowed-files-deleted.md)
 - [A step of a node's clock cut the grace period short](clock-step-cut-grace.md)

@@ -51,4 +51,6 @@ Both steps belong to a new feature level, since an earlier release would look at
 
 ## Why it is not built
 
+A [later look](waiting-for-versions.md#the-aims-for-puts-are-missed) found a hole in step 1.
+
 It changes a guard against losing rows, and there was no time left to run the stories of damage over it. Nothing in this entry but the first table was measured.
