@@ -54,6 +54,7 @@ final class WaitingLoadsTest {
       assertThat(cluster.store.puts - puts).as("the committer's own puts").isEqualTo(5);
       etag = load.join().headers().get("ETag");
     }
+    assertThat(cluster.count("metadata_written_on_load")).as("only the first load's").isOne();
   }
 
   @Test

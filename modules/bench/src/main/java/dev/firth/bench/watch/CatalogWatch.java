@@ -32,8 +32,12 @@ public final class CatalogWatch implements AutoCloseable {
   /** A table is busy if it takes this share of the bytes. */
   private static final double BUSY_SHARE = 0.01;
 
-  private static final Pace BUSY = new Pace(125_000, 2_400_000);
-  private static final Pace QUIET = new Pace(400_000, 4_200_000);
+  private static final long BUSY_PERIOD_MICROS = 125_000;
+  private static final long QUIET_PERIOD_MICROS = 400_000;
+
+  /** A table that takes writes has a version at least every 3.6 s. */
+  private static final long OVERDUE_MICROS = 4_200_000;
+
   private static final int WAIT_S = 5;
   private static final int FINAL_LOAD_TRIES = 60;
 
@@ -46,9 +50,6 @@ public final class CatalogWatch implements AutoCloseable {
 
   /** What a table looked like at the end: its schema as JSON, empty if there is no table. */
   public record Result(String schema, List<Version> versions) {}
-
-  /** How often a reader polls, and from how long after the last version. */
-  private record Pace(long periodMicros, long overdueMicros) {}
 
   /** A load that waits for the version after the one with this ETag. */
   private record Wait(String etag, CompletableFuture<?> load) {}
@@ -65,25 +66,23 @@ public final class CatalogWatch implements AutoCloseable {
     Sightings sightings = new Sightings(table, violations);
     watched.put(table, sightings);
     boolean busy = table.bytesPerS() >= BUSY_SHARE * scenario.bytesPerS();
-    Pace pace = busy ? BUSY : QUIET;
+    long period = busy ? BUSY_PERIOD_MICROS : QUIET_PERIOD_MICROS;
     Wait none = new Wait("", CompletableFuture.completedFuture(null));
-    after(
-        ThreadLocalRandom.current().nextLong(pace.periodMicros()),
-        () -> poll(table, sightings, pace, none));
+    after(ThreadLocalRandom.current().nextLong(period), () -> poll(table, sightings, period, none));
   }
 
   /** A failed load is made up for by the next. */
-  private void poll(TableModel table, Sightings sightings, Pace pace, Wait last) {
+  private void poll(TableModel table, Sightings sightings, long period, Wait last) {
     if (!watched.containsKey(table)) {
       return;
     }
     Sightings.Newest newest = sightings.newest();
     boolean waiting = !last.load().isDone() && last.etag().equals(newest.etag());
     Wait wait = waiting ? last : new Wait(newest.etag(), load(table, sightings, false, WAIT_S));
-    if (waiting && clock.now() > newest.seen() + pace.overdueMicros()) {
+    if (waiting && clock.now() > newest.seen() + OVERDUE_MICROS) {
       var _ = load(table, sightings, false, 0);
     }
-    after(pace.periodMicros(), () -> poll(table, sightings, pace, wait));
+    after(period, () -> poll(table, sightings, period, wait));
   }
 
   private void after(long micros, Runnable task) {

@@ -8,6 +8,7 @@ import dev.firth.store.Storage;
 import dev.firth.store.StoreClock;
 import dev.firth.tables.CommittedRows;
 import dev.firth.tables.CompactionPauses;
+import dev.firth.tables.Head;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
@@ -20,6 +21,7 @@ import dev.firth.tables.commit.Commits;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Counters;
 import dev.firth.tables.commit.DamageNews;
+import dev.firth.tables.commit.HeadWaits;
 import dev.firth.tables.commit.Rewrites;
 import dev.firth.tables.commit.Streams;
 import dev.firth.tables.erasure.TableErasures;
@@ -163,13 +165,9 @@ public final class Tables {
   public CompletableFuture<?> awaitRow(
       TableName name, int bucket, long offset, long waitMs, BooleanSupplier hurry) {
     Predicate<List<Long>> lacks = ends -> bucket < ends.size() && ends.get(bucket) <= offset;
-    return commits
-        .waits()
-        .await(
-            name,
-            head -> head.visible().map(it -> it.progress().offsets()).filter(lacks).isEmpty(),
-            waitMs,
-            hurry);
+    Predicate<Head> has =
+        head -> head.visible().map(it -> it.progress().offsets()).filter(lacks).isEmpty();
+    return commits.waits().await(name, new HeadWaits.Goal(has, false), waitMs, hurry);
   }
 
   /** Who commits for a table whose head has just been read. */

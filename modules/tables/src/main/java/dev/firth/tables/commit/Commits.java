@@ -43,7 +43,7 @@ public final class Commits {
     this.loop = context.loop();
     this.peers = peers;
     this.calls = new Calls(context, peers);
-    this.waits = new HeadWaits(context, peers);
+    this.waits = new HeadWaits(context, peers, name -> of(name).local().watch());
     calls.serve(Offer.OPERATION, request -> answer(Json.read(request, Offer.class)));
     peers.listen(
         Offer.COPY, Offer.class, it -> of(it.table()).local().keep((Change.Flushes) it.change()));

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,10 @@ public final class HeadWaits {
   /** A wait reads the store at least this often, in case the committer was replaced unawares. */
   private static final long READ_EVERY_MS = Timing.VISIBLE_MS / 2;
 
-  private record Question(TableName table, long counter) {}
+  /** What to wait for, and whether the committer should write that head's metadata file with it. */
+  public record Goal(Predicate<Head> condition, boolean withFile) {}
+
+  private record Question(TableName table, long counter, boolean withFile) {}
 
   /** A head as it is stored, which its mark has reached. */
   private record Reply(@Nullable Blob head) {}
@@ -52,6 +56,7 @@ public final class HeadWaits {
   private final Heads heads;
   private final Membership owners;
   private final Peers peers;
+  private final Consumer<TableName> watch;
 
   /** This node's calls under way, which all its waits for the same head share. */
   private final Map<Question, CompletableFuture<Optional<StoredHead>>> asked = new HashMap<>();
@@ -62,7 +67,8 @@ public final class HeadWaits {
   /** The nodes that lately failed a call. */
   private final Map<Peer, Long> failedMs = new HashMap<>();
 
-  HeadWaits(Context context, Peers peers) {
+  HeadWaits(Context context, Peers peers, Consumer<TableName> watch) {
+    this.watch = watch;
     this.loop = context.loop();
     this.heads = context.heads();
     this.owners = context.owners();
@@ -73,24 +79,24 @@ public final class HeadWaits {
   }
 
   /**
-   * A head that was on the store after this call. It meets the condition, unless the time is up or
-   * the caller is in a hurry.
+   * A head that was on the store after this call. It meets the goal, unless the time is up or the
+   * caller is in a hurry.
    */
   public CompletableFuture<StoredHead> await(
-      TableName name, Predicate<Head> condition, long waitMs, BooleanSupplier hurry) {
-    return new Wait(name, condition, loop.nowMs() + Math.min(waitMs, LONGEST_MS), hurry).read();
+      TableName name, Goal goal, long waitMs, BooleanSupplier hurry) {
+    return new Wait(name, goal, loop.nowMs() + Math.min(waitMs, LONGEST_MS), hurry).read();
   }
 
   private final class Wait {
     private final TableName name;
-    private final Predicate<Head> condition;
+    private final Goal goal;
     private final long endMs;
     private final BooleanSupplier hurry;
     private long nextReadMs;
 
-    Wait(TableName name, Predicate<Head> condition, long endMs, BooleanSupplier hurry) {
+    Wait(TableName name, Goal goal, long endMs, BooleanSupplier hurry) {
       this.name = name;
-      this.condition = condition;
+      this.goal = goal;
       this.endMs = endMs;
       this.hurry = hurry;
     }
@@ -103,14 +109,17 @@ public final class HeadWaits {
     private CompletableFuture<StoredHead> after(StoredHead known) {
       Head head = known.head();
       long leftMs = Math.min(endMs, nextReadMs) - loop.nowMs();
-      if (condition.test(head) || loop.nowMs() >= endMs || hurry.getAsBoolean()) {
+      if (goal.condition().test(head) || loop.nowMs() >= endMs || hurry.getAsBoolean()) {
         return completedFuture(known);
       }
       if (leftMs <= 0 || !(head.committer() instanceof Peer committer) || !canAsk(committer)) {
         return loop.sleep(Math.clamp(leftMs, 0, POLL_MS)).thenCompose(_ -> read());
       }
       return Futures.within(
-              loop, leftMs, "A wait", ask(committer, new Question(name, head.counter())))
+              loop,
+              leftMs,
+              "A wait",
+              ask(committer, new Question(name, head.counter(), goal.withFile())))
           // Only a read ends a rename that has begun.
           .handle(
               (next, error) ->
@@ -162,6 +171,9 @@ public final class HeadWaits {
     if (!owners.reachesStore()
         || (known.counter() == question.counter() && !owners.self().equals(known.committer()))) {
       return CompletableFuture.failedFuture(Refusals.outOfTouch());
+    }
+    if (question.withFile()) {
+      watch.accept(name);
     }
     if (known.counter() < question.counter()) {
       // It may be a new committer that has yet to commit, or have forgotten an idle table.
