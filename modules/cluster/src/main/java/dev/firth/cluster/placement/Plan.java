@@ -44,6 +44,9 @@ record Plan(List<Cell> cells, Set<UUID> gathered, Map<String, Weight> weights) {
   /** So many nodes are put to use before any load is known. They take gigabytes a second. */
   private static final int FIRST_IN_USE = 7 * NEW_CELL;
 
+  /** Beyond those, a cell is added for so many wide tables, whose load may come all at once. */
+  private static final int TABLES_IN_NEW_CELL = 2;
+
   /** The order in which nodes are put to use. It is scrambled, so that a cell spans racks. */
   static final Comparator<String> SENIORITY =
       comparingLong((String url) -> score(url, "")).thenComparing(url -> url);
@@ -180,7 +183,9 @@ record Plan(List<Cell> cells, Set<UUID> gathered, Map<String, Weight> weights) {
   /** A cell of spares for a table whose load is unknown, unless enough nodes are in use. */
   Optional<Cell> spareCell(Collection<String> nodes) {
     List<String> spares = spares(nodes);
-    List<String> allowed = take(spares, FIRST_IN_USE - (nodes.size() - spares.size()));
+    int tables = cells.stream().mapToInt(cell -> cell.tables.size()).sum();
+    int most = Math.max(FIRST_IN_USE, (tables / TABLES_IN_NEW_CELL + 1) * NEW_CELL);
+    List<String> allowed = take(spares, most - (nodes.size() - spares.size()));
     return allowed.size() < SMALLEST_CELL ? Optional.empty() : Optional.of(newCell(allowed));
   }
 
