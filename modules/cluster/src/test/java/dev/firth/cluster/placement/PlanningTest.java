@@ -1,9 +1,13 @@
 package dev.firth.cluster.placement;
 
+import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.wire.TableRef;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -180,6 +184,21 @@ class PlanningTest {
 
     assertThat(model.settle()).isLessThanOrEqualTo(2);
     assertThat(model.ownersOf(table)).hasSizeGreaterThanOrEqualTo(minOwners);
+  }
+
+  @Test
+  void manyNewTablesStartTwoToACellAndFewLeaveTheSparesAlone() {
+    List<String> nodes = IntStream.range(0, 1_000).mapToObj(n -> "n" + n).toList();
+    Plan plan = Plan.NONE.fitted(nodes);
+    List<Integer> inUse = new ArrayList<>();
+    for (int table = 0; table < 40; table++) {
+      Plan.Cell emptiest = Collections.min(plan.cells(), comparingInt(c -> c.tables().size()));
+      plan = plan.with(new UUID(0, table), plan.spareCell(nodes).orElse(emptiest));
+      inUse.add(nodes.size() - plan.spares(nodes).size());
+    }
+
+    assertThat(inUse.get(11)).isEqualTo(84);
+    assertThat(inUse.getLast()).isEqualTo(240);
   }
 
   /** Whatever the loads and failures, the plan stays a partition and the moves come to an end. */

@@ -1,5 +1,7 @@
 package dev.firth.sim.scenario;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.cluster.BucketMap;
 import dev.firth.node.Node;
 import dev.firth.runtime.Futures;
@@ -205,7 +207,7 @@ final class Trial {
   }
 
   Host anyOwnerOf(Workload.Table table) {
-    return ownerOf(world.pick(tables.get(Admin.name(table.name()))));
+    return ownerOf(world.pick(requireNonNull(tables.get(Admin.name(table.name())))));
   }
 
   /** The node that last swapped a table's head. Unlike {@link #committerOf}, it takes no time. */

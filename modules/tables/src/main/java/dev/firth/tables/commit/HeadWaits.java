@@ -115,18 +115,16 @@ public final class HeadWaits {
       if (leftMs <= 0 || !(head.committer() instanceof Peer committer) || !canAsk(committer)) {
         return loop.sleep(Math.clamp(leftMs, 0, POLL_MS)).thenCompose(_ -> read());
       }
-      return Futures.within(
-              loop,
-              leftMs,
-              "A wait",
-              ask(committer, new Question(name, head.counter(), goal.withFile())))
-          // Only a read ends a rename that has begun.
-          .handle(
-              (next, error) ->
-                  error != null || next.orElse(known).head().departure() != null
-                      ? read()
-                      : after(next.orElse(known)))
-          .thenCompose(next -> next);
+      Question question = new Question(name, head.counter(), goal.withFile());
+      return Futures.within(loop, leftMs, "A wait", ask(committer, question))
+          .thenApply(next -> next.or(() -> Optional.of(known)))
+          .exceptionally(_ -> Optional.empty())
+          .thenCompose(
+              // Only a read ends a rename that has begun.
+              next ->
+                  next.filter(it -> it.head().departure() == null)
+                      .map(this::after)
+                      .orElseGet(this::read));
     }
   }
 
