@@ -28,7 +28,14 @@ Bench's readers wait too, and still ask for the metadata file. A wait on a pause
 
 ## What it gained
 
-FIGURES
+| Load | Puts a second | Gets a second | Longest to be visible |
+|---|---|---|---|
+| Simulated `read-tables`: the committer only hints | 5,096 | 5,550 | 9.4 s |
+| The same, and it answers with the head | 5,100 | 4,110 | 9.3 s |
+| Simulated `unread-tables` | 4,353 | 2,100 | 7.9 s |
+| Two real nodes with 50 of `fleet`'s tables | 103 | 59 | 4.4 s |
+
+Each is one run. The simulated ones include a kill and a pause, and time a row to its commit. With polls, a sixth of `fleet` had made 250 gets a second on one node, and 3,000 tables 15,000.
 
 ## The aims for puts are missed
 
