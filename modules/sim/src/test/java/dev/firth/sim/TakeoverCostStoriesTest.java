@@ -84,6 +84,26 @@ class TakeoverCostStoriesTest {
   }
 
   @Stories
+  void anHeirThatNoPeerHasReachedGivesItselfNoBucket(long seed) {
+    Story story = new Story(seed, 32);
+    story.writeFor(IntStream.range(0, 32).mapToObj(story::stream).toList(), 1_000);
+    Host killed = story.owner(0);
+    for (Host other : story.rig.running()) {
+      story.faults.cut(other.name(), "node-3", FOREVER);
+      story.faults.cut("node-3", other.name(), FOREVER);
+    }
+    Host unreached = story.rig.start("node-3");
+    story.until(unreached::started);
+    story.faults.hold(r -> r.from() != unreached && Step.of(r) == Step.CLAIM, FOREVER);
+
+    story.faults.crash(killed, FOREVER);
+    story.until(() -> IntStream.range(0, 32).allMatch(bucket -> story.owner(bucket) != killed));
+
+    assertThat(IntStream.range(0, 32).mapToObj(story::owner)).doesNotContain(unreached);
+    story.end();
+  }
+
+  @Stories
   void aNewCoordinatorReadsNoRecordOfABucketThatItsCellHolds(long seed) {
     Story story = new Story(seed, 64);
     List<Stream> streams = IntStream.range(0, 64).mapToObj(story::stream).toList();

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 
 /** The scenarios in which several nodes fail, together or in turn, while gateways write. */
 final class Chains {
-  private static final int FAULTS = 8;
   private static final long FAULT_MS = 20_000;
 
   private enum Fault {
@@ -29,7 +28,7 @@ final class Chains {
   private Chains() {}
 
   /** The seed draws each fault, its victim, and the 1 to 5 s until the next. */
-  static Plan drawn() {
+  static Plan drawn(int faults) {
     List<Workload.Table> tables =
         Stream.of(4, 64, 1_024).map(n -> new Workload.Table("t" + n, n, 0.3, 800, 1)).toList();
     List<Workload.Relay> relays =
@@ -39,7 +38,7 @@ final class Chains {
         new Workload(256, 16, tables, false, relays),
         Limits.PROMISES,
         trial -> {
-          for (int i = 0; i < FAULTS; i++) {
+          for (int i = 0; i < faults; i++) {
             trial.run(trial.world.between(1_000, 5_000));
             strike(trial, trial.world.pick(tables));
           }
