@@ -54,3 +54,8 @@ Costed seed 16, a flood on links of 50 MB/s, took 10.8 s to make rows visible on
 | Each read waits while the node has no room | 7.8 | 11.5 |
 | Reads count at the size that they stand for (chosen) | 6.8 | 2.6 |
 | Both | 7.8 | 2.4 |
+
+## A calm second is not room
+
+On 70 machines, merges took 0.15 to 0.19 cores on the fullest nodes of the busiest cell, and about twice that in the network. Room was judged by the last second alone. Those nodes held senders back on and off, mostly under 15 s apart, and took a batch in between.
+A node now has no room for 15 s after it has held senders back. The average of its load would not have shown it, as that stayed at 0.6 to 0.7. The gain has not been measured. The test is in `AdmissionTest`.

@@ -34,8 +34,11 @@ Bench's readers wait too, and still ask for the metadata file. A wait on a pause
 | The same, and it answers with the head | 5,100 | 4,110 | 9.3 s |
 | Simulated `unread-tables` | 4,353 | 2,100 | 7.9 s |
 | Two real nodes with 50 of `fleet`'s tables | 103 | 59 | 4.4 s |
+| `fleet` on six real nodes, beside 0.5.0 | 887, against 799 | 800, against 2,048 | |
 
-Each is one run. The simulated ones include a kill and a pause, and time a row to its commit. With polls, a sixth of `fleet` had made 250 gets a second on one node, and 3,000 tables 15,000.
+The simulated ones include a kill and a pause, and time a row to its commit. With polls, a sixth of `fleet` had made 250 gets a second on one node, and 3,000 tables 15,000.
+
+**So `fleet`'s bill is only 1% below 0.5.0's.** We had expected the race for the mark to explain some of its puts, but they did not fall. The 90 more than in 0.5.0 fit its [smaller segments](bounded-segments.md).
 
 ## The aims for puts are missed
 

@@ -2,7 +2,6 @@ package dev.firth.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.firth.cluster.flush.Backlog;
 import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.Links;
 import dev.firth.cluster.membership.NodeRecord;
@@ -52,8 +51,7 @@ final class ClusterOwners implements Owners {
 
   @Override
   public boolean hasRoomForUpkeep() {
-    Backlog backlog = current().ingest.backlog();
-    return !current().ingest.shortOfRoom() && !backlog.behind() && !backlog.readsLate();
+    return current().ingest.hasRoomForUpkeep();
   }
 
   @Override

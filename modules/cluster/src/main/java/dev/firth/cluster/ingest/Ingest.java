@@ -15,6 +15,7 @@ import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.wire.TableRef;
+import dev.firth.wire.Timeouts;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -53,6 +54,7 @@ public final class Ingest {
   private final Participant participant;
   private final Function<OwnedTable, Coordination> coordinators;
   private OwnedTable.Announced announced = (_, _) -> Futures.done();
+  private long upkeepFromMs = Long.MIN_VALUE;
   private long lastSampleMs;
   private long load;
   private long lastLoad;
@@ -288,6 +290,17 @@ public final class Ingest {
     return busy > Usage.SHORT_OF_ROOM;
   }
 
+  /**
+   * Whether a merge would take nothing from writes. A node at its limit holds senders back on and
+   * off, and a batch that it took in a calm second would run on through the next spell.
+   */
+  public boolean hasRoomForUpkeep() {
+    return context.loop().nowMs() >= upkeepFromMs
+        && !shortOfRoom()
+        && !backlog().behind()
+        && !backlog().readsLate();
+  }
+
   private boolean mayAdopt(KnownTable known, int number, long epoch) {
     return !adopted(known.ref(), number, epoch)
         && !draining
@@ -312,6 +325,7 @@ public final class Ingest {
     double full = admission.takeFullShare();
     busy = Math.max(cpu, full);
     if (full > 0.5) {
+      upkeepFromMs = nowMs + Timeouts.HANDOFF_MS;
       LOG.info("Senders wait for this node: {}", backlog().describe());
     }
     usage = usage.then(new Usage(load, busy), nowMs - lastSampleMs);

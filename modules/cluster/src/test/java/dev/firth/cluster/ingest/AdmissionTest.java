@@ -67,6 +67,21 @@ class AdmissionTest {
   }
 
   @Test
+  void aNodeThatHasHeldSendersBackTakesNoUpkeepInTheCalmSecondsAfter() {
+    send("a", null);
+    loop.advance(1_900);
+    store.release();
+    setRoom(MB);
+
+    loop.advance(10_000);
+    assertThat(ingest.shortOfRoom()).isFalse();
+    assertThat(ingest.hasRoomForUpkeep()).isFalse();
+
+    loop.advance(10_000);
+    assertThat(ingest.hasRoomForUpkeep()).isTrue();
+  }
+
+  @Test
   void aQuietTableDoesNotWaitBehindAFlood() {
     OwnedBucket quiet = adopt(2, 0);
     send("flood", null);
