@@ -20,6 +20,9 @@ final class Requests {
     DELETE
   }
 
+  /** Two of the largest flushed files, in megabytes. */
+  private static final int FLUSH_HEDGES = 64;
+
   final Loop loop;
   final Store store;
   private final Hedges smallHedges;
@@ -48,7 +51,8 @@ final class Requests {
     this.smallHedges = new Hedges(64);
     this.largeHedges = new EnumMap<>(Priority.class);
     for (Priority each : Priority.values()) {
-      largeHedges.put(each, new Hedges(each.isBackground() ? 3 : 24));
+      largeHedges.put(
+          each, new Hedges(each == Priority.FLUSH ? FLUSH_HEDGES : each.isBackground() ? 3 : 24));
     }
     this.losses = new Losses(loop, better == null ? () -> false : better::lossy);
     this.slowParts = new SlowParts(loop, store);

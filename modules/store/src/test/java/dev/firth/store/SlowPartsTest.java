@@ -3,11 +3,13 @@ package dev.firth.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.runtime.ManualLoop;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** On a store of eight processes, where a key's first digit names the one that holds it. */
@@ -18,6 +20,7 @@ class SlowPartsTest {
   private final Map<String, Integer> sent = new HashMap<>();
   private final Storage storage = new Storage(loop, store());
   private String slow = "0";
+  private long slowMs = 1_500;
 
   @Test
   void aSlowProcessGetsNoCopiesAndNoNewNamesUntilItIsForgotten() {
@@ -47,6 +50,18 @@ class SlowPartsTest {
     assertThat(List.of("0/", "1/", "2/", "3/")).filteredOn(storage::isSlow).hasSize(2);
   }
 
+  @Test
+  void aLargeFileIsSoonPutUnderAnotherNameAndItsProcessIsAvoided() {
+    ByteBuf file = Unpooled.wrappedBuffer(new byte[32 << 20]);
+    slowMs = 9_000;
+
+    CompletableFuture<String> put = storage.putUnderAny("0/a.parquet", () -> "1/b.parquet", file);
+    loop.advance(2_000);
+
+    assertThat(put).isCompletedWithValue("1/b.parquet");
+    assertThat(storage.isSlow("0/c.parquet")).isTrue();
+  }
+
   private void putAll(int bytes, String... keys) {
     for (String key : keys) {
       var _ = storage.put(key, Unpooled.wrappedBuffer(new byte[bytes]));
@@ -68,7 +83,7 @@ class SlowPartsTest {
                 return key.charAt(0) - '0';
               }
               sent.merge(key, 1, Integer::sum);
-              return loop.sleep(slow.indexOf(key.charAt(0)) < 0 ? 100 : 1_500)
+              return loop.sleep(slow.indexOf(key.charAt(0)) < 0 ? 100 : slowMs)
                   .thenApply(_ -> new PutResult.Won("etag"));
             });
   }

@@ -1,6 +1,7 @@
 package dev.firth.cluster.flush;
 
 import dev.firth.cluster.Context;
+import dev.firth.cluster.log.LogWriter;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Timing;
@@ -18,10 +19,12 @@ final class LiveProof {
   private static final long SHARE_MS = Timing.TRIP_MS / 4;
 
   private final Context context;
+  private final LogWriter log;
   private @Nullable CompletableFuture<Void> next;
   private long nextReadMs = Long.MIN_VALUE;
 
-  LiveProof(Context context) {
+  LiveProof(Context context, LogWriter log) {
+    this.log = log;
     this.context = context;
   }
 
@@ -41,6 +44,10 @@ final class LiveProof {
               next = null;
               nextReadMs = context.loop().nowMs() + SHARE_MS;
               read(proof);
+              if (context.storage().isSlow(NodeRecord.key(context.self().id()))) {
+                // No bucket changes hands before the seal, so the log can show as much.
+                Futures.on(log.unsealed(), proof::complete, _ -> {});
+              }
             });
     return proof;
   }
