@@ -161,4 +161,13 @@ public final class Futures {
               return null;
             });
   }
+
+  /** Ends as the work does or, if that is late, as another way that is then begun may do sooner. */
+  public static CompletableFuture<Void> orAfter(
+      Loop loop, long ms, CompletableFuture<?> work, Supplier<CompletableFuture<?>> otherWay) {
+    CompletableFuture<Void> first = new CompletableFuture<>();
+    Loop.Timer late = loop.schedule(ms, () -> pipe(otherWay.get().thenAccept(_ -> {}), first));
+    pipe(work.whenComplete((_, _) -> late.cancel()).thenAccept(_ -> {}), first);
+    return first;
+  }
 }

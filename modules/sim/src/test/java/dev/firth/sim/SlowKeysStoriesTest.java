@@ -66,19 +66,17 @@ class SlowKeysStoriesTest {
   }
 
   @Stories
-  void aNodeTakesWritesWhileItsRecordAnswersNobody(long seed) {
+  void aNodeTakesWritesWhileItsRecordTakesSixSeconds(long seed) {
     Story story = new Story(seed, 1);
     story.write(story.stream(0));
     String record = NodeRecord.key(story.incarnation(0));
     TimedWriters writers = new TimedWriters(story, 1);
 
     story.faults.delay(request -> request.key().equals(record), 6_000, 7_000, 20_000);
-    story.world.run(8_000);
-    writers.longestWaitMs = 0;
-    story.world.run(22_000);
+    story.world.run(30_000);
 
     assertThat(NodeRecord.key(story.incarnation(0))).isEqualTo(record);
-    System.out.println("DBG " + writers.stop().longestWaitMs);
+    assertThat(writers.stop().longestWaitMs).isLessThan(4_000);
     story.end();
   }
 

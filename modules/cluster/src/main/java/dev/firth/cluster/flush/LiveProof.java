@@ -30,6 +30,11 @@ final class LiveProof {
 
   /** Completes if the incarnation was live at this call. Otherwise the incarnation ends. */
   CompletableFuture<Void> asOfNow() {
+    // No bucket changes hands before the seal, so the log can stand in for a slow record.
+    return Futures.orAfter(context.loop(), Timing.LATE_MS, byRecord(), log::unsealed);
+  }
+
+  private CompletableFuture<Void> byRecord() {
     if (next instanceof CompletableFuture<Void> shared) {
       return shared;
     }
@@ -44,10 +49,6 @@ final class LiveProof {
               next = null;
               nextReadMs = context.loop().nowMs() + SHARE_MS;
               read(proof);
-              if (context.storage().isSlow(NodeRecord.key(context.self().id()))) {
-                // No bucket changes hands before the seal, so the log can show as much.
-                Futures.on(log.unsealed(), proof::complete, _ -> {});
-              }
             });
     return proof;
   }

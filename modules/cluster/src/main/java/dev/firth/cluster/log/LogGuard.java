@@ -27,6 +27,11 @@ public interface LogGuard {
         }
 
         @Override
+        public long checkedWriteMs() {
+          return Long.MAX_VALUE;
+        }
+
+        @Override
         public boolean checkIsSlow() {
           return false;
         }
@@ -43,6 +48,9 @@ public interface LogGuard {
 
   /** Runs beside each segment's put. Fails if the store has come back with an old or empty disk. */
   CompletableFuture<?> checkStore();
+
+  /** When the write was sent that {@link #checkStore} looks for. */
+  long checkedWriteMs();
 
   /** Whether {@link #checkStore} reads from a slow part of the store. */
   boolean checkIsSlow();

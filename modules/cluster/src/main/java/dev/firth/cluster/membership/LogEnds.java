@@ -56,6 +56,11 @@ public final class LogEnds implements LogGuard {
   }
 
   @Override
+  public long checkedWriteMs() {
+    return heartbeat.provenMs();
+  }
+
+  @Override
   public boolean checkIsSlow() {
     return NodeRecord.isSlow(context.storage(), context.self());
   }
