@@ -42,8 +42,8 @@ public final class FlowLimits {
   /** Writes that take longer than this to be logged are queueing: three slow puts. */
   public static final long LOG_MS = 3 * Timing.TRIP_MS;
 
-  /** A flush that takes longer than this is queueing. The largest needs 1 s on a slow core. */
-  public static final long FLUSH_MS = 1_250;
+  /** Commits that take longer than this are queueing. */
+  public static final long COMMIT_MS = 1_250;
 
   /** A table takes no writes while a row of it has been invisible for this much of the 10 s. */
   public static final long LATE_MS = Timing.VISIBLE_MS - Timing.SLOW_TAKEOVER_MS;

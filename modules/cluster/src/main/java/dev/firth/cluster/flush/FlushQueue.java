@@ -3,7 +3,6 @@ package dev.firth.cluster.flush;
 import static java.util.Comparator.comparingLong;
 
 import dev.firth.runtime.Loop;
-import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -23,17 +22,11 @@ final class FlushQueue {
 
   private record Waiter(long sinceMs, long number, long cost, CompletableFuture<Void> turn) {}
 
-  /** When the total cost of all flushes so far reached a figure. */
-  private record Arrival(long atMs, long total) {}
-
   private final Loop loop;
   private final LongSupplier limit;
   private final Queue<Waiter> waiting =
       new PriorityQueue<>(comparingLong(Waiter::sinceMs).thenComparingLong(Waiter::number));
-  private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
   private long count;
-  private long arrived;
-  private long ended;
   private long running;
 
   /** A flush starts when those under way cost less than the limit. */
@@ -44,8 +37,6 @@ final class FlushQueue {
 
   /** Runs a flush in its turn. Its oldest row has been durable since {@code sinceMs}. */
   <T> CompletableFuture<T> run(long cost, long sinceMs, Supplier<CompletableFuture<T>> flush) {
-    arrived += cost;
-    arrivals.addLast(new Arrival(loop.nowMs(), arrived));
     Waiter waiter = new Waiter(sinceMs, count++, cost, new CompletableFuture<>());
     waiting.add(waiter);
     CompletableFuture<T> result =
@@ -58,12 +49,9 @@ final class FlushQueue {
     return result;
   }
 
-  /**
-   * How far the flushes that have ended lag behind those that have arrived. It goes by their total
-   * cost, so one flush that has met a slow server counts for no more than its size.
-   */
-  long delayMs() {
-    return arrivals.isEmpty() ? 0 : loop.nowMs() - arrivals.getFirst().atMs();
+  /** The cost of the flushes that are under way. */
+  long running() {
+    return running;
   }
 
   void startNext() {
@@ -77,10 +65,6 @@ final class FlushQueue {
 
   private void end(long cost) {
     running -= cost;
-    ended += cost;
-    while (!arrivals.isEmpty() && arrivals.getFirst().total() <= ended) {
-      arrivals.removeFirst();
-    }
     if (!waiting.isEmpty()) {
       loop.execute(this::startNext);
     }

@@ -10,7 +10,7 @@ import java.util.ArrayDeque;
  * A congestion window on unfinished work: it allows as much as the node has recently completed,
  * plus a burst. As in TCP, it adapts to the slowest resource, be it the CPU, the link or the store.
  *
- * <p><i>Lateness</i> is the time that the slowest stage now takes, divided by the time allowed for
+ * <p><i>Lateness</i> is the time that work now spends in a queue, divided by the time allowed for
  * it. A late node divides its window by that, since it may have slowed down. It never shuts it, as
  * the store may only be slow to answer, and then less work would end no sooner.
  */

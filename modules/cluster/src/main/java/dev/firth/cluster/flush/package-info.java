@@ -10,9 +10,9 @@
  *
  * <p><b>Flow control.</b> A share is a <i>debt</i> from when it is logged until it is in an
  * uploaded file. A node may owe what it has lately paid, within its memory, and that {@code Window}
- * closes while its log or its flushes queue. So it takes only what it can commit in time, whether
- * its CPU, its link or the store is the limit. Files and commits have windows of their own. Debts
- * are paid first: heartbeats, commits and takeovers have the highest thread priority, flushes go by
+ * shrinks while its log queues. So it takes only what it can commit in time, whether its CPU, its
+ * link or the store is the limit. Files and commits have windows of their own. Debts are paid
+ * first: heartbeats, commits and takeovers have the highest thread priority, flushes go by
  * deadline, new writes come next, and upkeep is last.
  *
  * <p><b>Stuck tables.</b> A table is stuck while it is damaged, while one of its bundles has been

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -58,6 +59,7 @@ final class Deal {
 
   private final Member leaving;
   private final Map<String, Weight> weights;
+  private final Predicate<BucketLoad> wide;
   private final List<Taker> mates = new ArrayList<>();
   private final List<Taker> outsiders = new ArrayList<>();
   private final Map<BucketLoad.Key, Member> dealt = new LinkedHashMap<>();
@@ -87,13 +89,14 @@ final class Deal {
                 Stream.concat(others.stream(), Stream.of(leaving)).map(Member::url).toList())
             : known;
     Deal deal = new Deal(plan, leaving, buckets, others);
-    BucketLoad.groups(buckets, plan.wide()).forEach(deal::give);
+    BucketLoad.groups(buckets, deal.wide).forEach(deal::give);
     return deal.dealt;
   }
 
   private Deal(Plan plan, Member leaving, List<BucketLoad> buckets, List<Member> others) {
     this.leaving = leaving;
     weights = plan.weights();
+    wide = plan.wide();
     double usual =
         weights.values().stream().mapToLong(Weight::capacity).average().orElse(Long.MAX_VALUE);
     cold = new Weight(0, (long) (usual * Observations.COLD_SPEED));
@@ -120,7 +123,9 @@ final class Deal {
   private void give(List<BucketLoad> group) {
     double load = BucketLoad.total(group) + perBucket * group.size();
     Taker best = cheapest(mates.isEmpty() ? outsiders : mates, load);
-    if (best.filledBy(load) > 1 && group.size() > 1) {
+    // A light table stays whole, or the planner would gather it in the midst of the backlog.
+    boolean divisible = wide.test(group.getFirst()) || load > Packing.HOT * best.weight.capacity();
+    if (best.filledBy(load) > 1 && group.size() > 1 && divisible) {
       group.forEach(bucket -> give(List.of(bucket)));
       return;
     }

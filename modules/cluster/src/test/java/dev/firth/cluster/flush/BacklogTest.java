@@ -51,31 +51,29 @@ class BacklogTest {
   }
 
   @Test
-  void lateFlushesHoldBackTheFloodedTableAndNotTheQuietOne() {
-    CompletableFuture<Void> late = flush(flooded, 50 * MB);
+  void slowFlushesHoldBackOnlyWhatWasNotPaidAndNeverTheQuietTable() {
+    CompletableFuture<Void> slow = flush(flooded, 50 * MB);
     quiet.owe(10_000);
-    pass(1_200);
-    assertThat(backlog.room()).isPositive();
+    pass(3_000);
+    assertThat(backlog.room()).isEqualTo(14 * MB - 10_000);
 
-    pass(1_300);
+    flooded.owe(14 * MB);
     assertThat(backlog.room()).isNegative();
     assertThat(flooded.withinShare()).isFalse();
     assertThat(quiet.withinShare()).isTrue();
 
-    late.complete(null);
-    pass(100);
-    assertThat(backlog.room()).as("the window opens at once").isGreaterThan(113 * MB);
-    assertThat(backlog.behind()).isFalse();
+    slow.complete(null);
+    assertThat(backlog.room()).isEqualTo(100 * MB - 10_000);
   }
 
   @Test
-  void oneSmallFlushThatIsStuckHoldsNobodyBack() {
-    var _ = flush(quiet, MB);
-    for (int i = 0; i < 50; i++) {
-      flush(flooded, 5 * MB).complete(null);
-      pass(200);
-      assertThat(backlog.behind()).isFalse();
-    }
+  void twoLargeFlushesThatAreStuckHoldNoOtherBack() {
+    flush(flooded, 200 * MB).complete(null);
+    var _ = flush(flooded, 32 * MB);
+    var _ = flush(flooded, 32 * MB);
+    flooded.owe(32 * MB);
+
+    assertThat(flooded.pay(32 * MB, loop.nowMs(), Futures::done)).isDone();
   }
 
   @Test
@@ -99,12 +97,13 @@ class BacklogTest {
 
   @Test
   void flushesThatMustWaitStartOldestFirst() {
-    CompletableFuture<Void> first = flush(flooded, 200 * MB);
+    FlushQueue queue = new FlushQueue(loop, () -> 60 * MB);
+    CompletableFuture<Void> first = new CompletableFuture<>();
+    Futures.logFailure(queue.run(200 * MB, loop.nowMs(), () -> first), "A flush");
     Map<Integer, CompletableFuture<Void>> startedByAgeMs = new LinkedHashMap<>();
     for (int ageMs : List.of(100, 400, 200, 300)) {
-      flooded.owe(30 * MB);
       var _ =
-          flooded.pay(
+          queue.run(
               30 * MB,
               loop.nowMs() - ageMs,
               () -> startedByAgeMs.computeIfAbsent(ageMs, _ -> new CompletableFuture<>()));

@@ -1,7 +1,7 @@
 package dev.firth.cluster.flush;
 
 import static dev.firth.cluster.FlowLimits.BURST_COMMITS;
-import static dev.firth.cluster.FlowLimits.FLUSH_MS;
+import static dev.firth.cluster.FlowLimits.COMMIT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.cluster.Context;
@@ -42,7 +42,7 @@ class CommitBacklogTest {
     second.subList(0, BURST_COMMITS).forEach(table -> table.owe(-1));
     var _ = second.stream().skip(BURST_COMMITS).map(this::tick).toList();
 
-    loop.advance(2 * FLUSH_MS);
+    loop.advance(2 * COMMIT_MS);
     backlog.review(0);
 
     assertThat(beginAllThatMay()).isEmpty();
@@ -55,7 +55,7 @@ class CommitBacklogTest {
     for (int ticks = 0; ticks < 3; ticks++) {
       tables.forEach(table -> table.owe(1));
       var _ = tables.stream().map(this::tick).toList();
-      loop.advance(FLUSH_MS);
+      loop.advance(COMMIT_MS);
       backlog.review(0);
     }
 

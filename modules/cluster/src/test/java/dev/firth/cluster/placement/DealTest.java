@@ -38,6 +38,18 @@ class DealTest {
   }
 
   @Test
+  void lightTablesStayWholeThoughTheSurvivorsAreFull() {
+    Model model = new Model(0, 6);
+    model.table(64, 5.2);
+    List<TableRef> narrow = IntStream.range(0, 60).mapToObj(_ -> model.table(4, 0.005)).toList();
+    model.weigh();
+
+    model.kill("n0");
+
+    narrow.forEach(table -> assertThat(model.ownersOf(table)).hasSize(1));
+  }
+
+  @Test
   void bucketsStayInTheirCellAndWithTheirGroups() {
     Model model = new Model(0, 36);
     List<TableRef> wide = IntStream.range(0, 6).mapToObj(_ -> model.table(64, 2)).toList();
