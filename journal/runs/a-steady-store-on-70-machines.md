@@ -33,3 +33,23 @@ It did not collapse, and four of five cells paid off each fault's backlog in abo
 The next question: without shared flushes, and with a window that never shuts, does the hot bucket's owner pay off a backlog? One cell answers that at a sixth of the cost: 16 nodes with `frames_0`, `frames_7` and a fifth of the light tables, all 40,000 robots and 200 gateways, and a tenth of the imports. The faults come at 20, 65 and 95 s, and the last kills two nodes.
 
 At 05f69b4d it took all 428 MB/s. The longest wait was 8.7 s at the pause, 4.9 and 5.1 s at the kills, and about 2 s otherwise. Its rows were not checked. That cost 12 core-hours. Does the same hold with five cells, whose nodes share tables and the store?
+
+## Run 9, at 7c303a99
+
+The hosts were more crowded: the nodes' machines lost 13% of their time at the median and 42% at worst, and two of the store's 56 lost 60%. It took 1,450 MB/s. Robots recovered, with a longest wait of 18 s. **The gateways of `frames_0` did not:** their wait grew by 0.35 s each second, to 90 s. Rows took up to 13.8 s, when an import's burst met those two store machines and single uploads took 9 s. I stopped it without a check of rows.
+
+That table's cell had 12 nodes at 30 to 56 MB/s, while the cells of events had 15 to 17 at 12 MB/s. All reported a fullness of 0.35 to 0.66. One node with 42% of its time stolen held senders back for 51 s, and was never relieved. **The JVM counts stolen time as idle,** so the starved node looked roomy. Nodes now take it off their cores.
+
+## A cell that is too small
+
+Does the window need to shrink when a node is late? Twelve nodes took the one cell's load for 80 s, three times in turn on the same machines, at dc75cc82.
+
+| Trial | MB/s of 428 | Longest wait | Slowest rows |
+|---|---|---|---|
+| As it was | 400 | 49 s | 8.6 s |
+| Lateness does not divide the window | 320 | 87 s | 13.0 s |
+| And a node that holds senders back counts as full | 330 | 71 s | 11.3 s |
+
+I had expected both to help. The comparison is spoilt, since one machine's stolen time rose from 9% to 50% after the first. But without the division that node's log queued for 2 to 2.8 s, and every bundle waited for it. So the log's delay still divides the window.
+
+All three showed that **the planner did not relieve a full node during a backlog.** The hot bucket's heir took 99 MB/s at a fullness of 0.91 for over 30 s, beside nodes at 0.5. A good machine took 67 MB/s while 74% busy.
