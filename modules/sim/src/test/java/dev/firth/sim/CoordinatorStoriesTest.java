@@ -4,14 +4,18 @@ import static dev.firth.sim.Story.FOREVER;
 import static dev.firth.sim.Story.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
+import dev.firth.wire.Answer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -92,6 +96,41 @@ final class CoordinatorStoriesTest {
     story.until(() -> story.total("bundles_aborted") > 0);
 
     assertThat(story.record(owner).state()).isEqualTo(NodeRecord.State.LIVE);
+    story.end();
+  }
+
+  @Stories
+  void aRepeatIsAnsweredThoughItsOwnersAreNeverAllThere(long seed) {
+    Story story = new Story(seed, BUCKETS);
+    IntStream.range(3, 6).forEach(n -> story.until(story.rig.start("node-" + n)::started));
+    story.world.run(3_000);
+    List<Stream> gateway = streams(story);
+    Write first = WholeWrite.send(gateway, "first").getFirst();
+    story.until(first::visible);
+    List<Host> others =
+        IntStream.range(1, BUCKETS)
+            .mapToObj(story::owner)
+            .filter(owner -> owner != story.owner(0))
+            .distinct()
+            .toList();
+    // The second owner's buckets never get another, and it dies before the first's have theirs.
+    Set<String> stuck =
+        IntStream.range(0, BUCKETS)
+            .filter(bucket -> story.owner(bucket) == others.get(1))
+            .mapToObj(bucket -> BucketRecords.key(story.table.ref(), bucket))
+            .collect(Collectors.toSet());
+    story.faults.hold(request -> request.writes() && stuck.contains(request.key()), FOREVER);
+    story.faults.hold(request -> Step.of(request) == Step.CLAIM, 5_000);
+    story.faults.crash(others.get(0), FOREVER);
+
+    List<Answer> answers = new ArrayList<>();
+    // Each goes to a node that is drawn at random, and may be dead.
+    IntStream.range(0, 5).forEach(_ -> gateway.getFirst().patient().repeat(first, answers::add));
+    story.world.run(4_500);
+    story.faults.crash(others.get(1), FOREVER);
+    story.world.run(3_000);
+
+    assertThat(answers).hasAtLeastOneElementOfType(Answer.Ack.class);
     story.end();
   }
 

@@ -26,6 +26,7 @@ final class Judge {
 
   Ruling rule(PendingWrite write, List<Promise.Finding> findings) {
     Map<Integer, Promise.Seen> seen = new TreeMap<>();
+    write.stored.forEach((bucket, stored) -> seen.put(bucket, stored.seen()));
     boolean outdated = false;
     for (Promise.Finding finding : findings) {
       if (!finding.isJudged()) {
@@ -75,7 +76,7 @@ final class Judge {
                     requireNonNull(seen.get(piece.bucket())),
                     piece.rowCount(),
                     lostAnswer,
-                    write.owners.get(requireNonNull(write.split).pieces().indexOf(piece)).url()))
+                    requireNonNull(write.stored.get(piece.bucket())).owner().url()))
         // The halves of a bucket that has been split since have one answer between them.
         .distinct()
         .toList();

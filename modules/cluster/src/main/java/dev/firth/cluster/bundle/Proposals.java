@@ -45,13 +45,22 @@ final class Proposals {
   record Place(ToOwner side, int index) {}
 
   record Proposed(PendingWrite write, List<Place> places) {
-    boolean isKnownAnywhere() {
-      return findings().anyMatch(finding -> !finding.seen().isEmpty()) || isUsed();
+    /** Has the write remember where its owners have found its ID for good. */
+    void noteStored() {
+      for (Place place : places) {
+        if (place.side().promise instanceof Promise promise && promise.refusal() == null) {
+          for (Promise.Seen seen : promise.findings().get(place.index()).seen()) {
+            if (!seen.awaitsCommit()) {
+              write.stored.put(seen.bucket(), new PendingWrite.Stored(seen, place.side().owner));
+            }
+          }
+        }
+      }
     }
 
     /** Whether it will add no rows, whatever else its owners find. */
     boolean isUsed() {
-      return findings().anyMatch(Promise.Finding::isUsed);
+      return !write.stored.isEmpty() || findings().anyMatch(Promise.Finding::isUsed);
     }
 
     private Stream<Promise.Finding> findings() {
@@ -79,12 +88,15 @@ final class Proposals {
     SplitWrite split = requireNonNull(write.split);
     Member home = null;
     for (int i = 0; i < split.pieces().size(); i++) {
-      home = split.pieces().get(i).bucket() == split.home() ? write.owners.get(i) : home;
+      home =
+          split.pieces().get(i).bucket() == split.home() ? write.owners.get(i).orElse(null) : home;
     }
     List<Place> places = new ArrayList<>();
     for (int i = 0; i < split.pieces().size(); i++) {
       BucketRows piece = split.pieces().get(i);
-      Member owner = write.owners.get(i);
+      if (!(write.owners.get(i).orElse(null) instanceof Member owner)) {
+        continue;
+      }
       ToOwner side = sides.computeIfAbsent(owner, ToOwner::new);
       if (side.last != write) {
         side.last = write;

@@ -35,6 +35,7 @@ final class Splitter {
     } else if (write.splitting) {
       return null;
     }
+    write.stored.clear();
     Share share = write.sorted;
     RowSchema first = table.schemaUnder(current.firstBuckets(), share.schemaId());
     RowSchema now = table.schemaUnder(buckets, share.schemaId());
