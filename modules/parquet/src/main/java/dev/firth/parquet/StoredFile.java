@@ -157,17 +157,6 @@ public final class StoredFile {
     return groups.stream().mapToLong(StoredGroup::rows).sum();
   }
 
-  /** All its row groups, in ranges of at most so many bytes, or of one group. */
-  public List<Range> ranges(int mostBytes) {
-    List<Range> ranges = new ArrayList<>();
-    for (StoredGroup group : groups) {
-      boolean joins = !ranges.isEmpty() && group.end() - ranges.getLast().position <= mostBytes;
-      long start = joins ? ranges.removeLast().position : group.start();
-      ranges.add(new Range(start, Math.toIntExact(group.end() - start)));
-    }
-    return ranges;
-  }
-
   /** How much memory its columns take once decoded. */
   public long plainBytes() {
     return plainBytes;

@@ -1,5 +1,6 @@
 package dev.firth.rowformat;
 
+import com.fasterxml.jackson.core.io.SerializedString;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.Collection;
@@ -27,6 +28,9 @@ public final class Field {
 
   public final int id;
   public final String name;
+
+  /** The name, which keeps its escaped bytes once JSON has needed them. */
+  public final SerializedString jsonName;
 
   /** The dotted name that messages use. Empty for a row. */
   public final String path;
@@ -62,6 +66,7 @@ public final class Field {
       NestedField field, String path, PartitionSpec spec, Collection<Schema> history, int depth) {
     this.id = field.fieldId();
     this.name = field.name();
+    this.jsonName = new SerializedString(name);
     this.path = path;
     this.type = field.type();
     this.typeId = type.typeId();

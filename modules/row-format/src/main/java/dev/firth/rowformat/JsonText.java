@@ -2,12 +2,73 @@ package dev.firth.rowformat;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
 
 /** Writes JSON's strings into rows, whose size limit bounds what escapes add. */
 public final class JsonText {
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long EACH_BYTE = 0x0101010101010101L;
+
   private JsonText() {}
+
+  /** Where the next quote, backslash or control character is, or -1 if the range has none. */
+  public static int endOfRun(byte[] buffer, int from, int to) {
+    int last = Math.min(to - 1, buffer.length - Long.BYTES);
+    int at = from;
+    for (; at <= last; at += Long.BYTES) {
+      long word = (long) LONG.get(buffer, at);
+      long found =
+          below(word, ' ') | below(word ^ '"' * EACH_BYTE, 1) | below(word ^ '\\' * EACH_BYTE, 1);
+      if (found != 0) {
+        int end = at + (Long.numberOfTrailingZeros(found) >>> 3);
+        return end < to ? end : -1;
+      }
+    }
+    for (; at < to; at++) {
+      if ((buffer[at] & 0xFF) < ' ' || buffer[at] == '"' || buffer[at] == '\\') {
+        return at;
+      }
+    }
+    return -1;
+  }
+
+  /**
+   * As {@link #endOfRun}, but it may pass what is no base64, which the decoder then refuses. That
+   * is slow, so it looks closely at first, where a sender that escapes slashes shows itself.
+   */
+  public static int endOfBase64(byte[] buffer, int from, int to) {
+    int at = Math.min(to, from + 256);
+    int end = endOfRun(buffer, from, at);
+    for (long low = 0; end < 0 && to - at >= 4 * Long.BYTES; at += 4 * Long.BYTES) {
+      low |= (long) LONG.get(buffer, at) - '+' * EACH_BYTE;
+      low |= (long) LONG.get(buffer, at + 8) - '+' * EACH_BYTE;
+      low |= (long) LONG.get(buffer, at + 16) - '+' * EACH_BYTE;
+      low |= (long) LONG.get(buffer, at + 24) - '+' * EACH_BYTE;
+      if ((low & EACH_BYTE << 7) != 0) {
+        break;
+      }
+    }
+    return end < 0 ? endOfRun(buffer, at, to) : end;
+  }
+
+  /** The number that eight bytes spell, or -1. It joins them in pairs, then fours, then all. */
+  public static int eightDigits(byte[] text, int at) {
+    long ones = (long) LONG.get(text, at) - '0' * EACH_BYTE;
+    long twos = (10 * ones + (ones >>> 8)) & 0x00FF00FF00FF00FFL;
+    long fours = (100 * twos + (twos >>> 16)) & 0x0000FFFF0000FFFFL;
+    long overNine = (ones | (ones + (0x7F - 9) * EACH_BYTE)) & EACH_BYTE << 7;
+    return overNine != 0 ? -1 : (int) (10_000 * fours + (fours >>> 32));
+  }
+
+  /** Sets the top bit of the first byte that is below the limit, and of none before it. */
+  private static long below(long word, int limit) {
+    return (word - limit * EACH_BYTE) & ~word & EACH_BYTE << 7;
+  }
 
   public static void quote(String text, Bytes out) {
     quote(ByteBuffer.wrap(text.getBytes(UTF_8)), out);

@@ -34,7 +34,10 @@ public record TimeRules(@Nullable TimeUnit epochUnit, boolean truncates) {
     if (epochUnit == TimeUnit.NANOSECONDS && (truncates || count % 1000 == 0)) {
       return Math.floorDiv(count, 1000);
     }
-    return micros(column, BigDecimal.valueOf(count));
+    long micros = requireNonNull(epochUnit).toMicros(count);
+    return epochUnit != TimeUnit.NANOSECONDS && micros >= FIRST_MICROS && micros < END_MICROS
+        ? micros
+        : micros(column, BigDecimal.valueOf(count));
   }
 
   /** As the other, for a count that may have a fraction. */

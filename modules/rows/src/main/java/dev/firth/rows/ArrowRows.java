@@ -7,7 +7,6 @@ import dev.firth.rows.arrow.Messages;
 import dev.firth.rows.arrow.Messages.Framed;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -62,11 +61,6 @@ public final class ArrowRows {
         }
       }
     };
-  }
-
-  /** As {@link Conversion#read}, for an IPC stream without an ID. */
-  public static List<BucketRows> parseStream(RowSchema schema, byte[] ipcStream) {
-    return new Conversion(schema, "").read(stream(ipcStream));
   }
 
   private static Optional<Framed> next(ByteBuffer stream) {

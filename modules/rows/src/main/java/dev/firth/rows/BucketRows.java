@@ -1,7 +1,11 @@
 package dev.firth.rows;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
 import dev.firth.wire.RowOrder;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,5 +16,13 @@ import org.jspecify.annotations.Nullable;
 public record BucketRows(int bucket, int rowCount, ByteBuffer bytes, @Nullable RowOrder order) {
   public BucketRows(int bucket, int rowCount, ByteBuffer bytes) {
     this(bucket, rowCount, bytes, null);
+  }
+
+  /** All the rows of a write that has some, in the order written. */
+  public static ByteBuffer joined(List<BucketRows> parts) {
+    return parts.size() == 1
+        ? parts.getFirst().bytes
+        : requireNonNull(parts.getFirst().order)
+            .join(parts.stream().collect(toMap(BucketRows::bucket, BucketRows::bytes)));
   }
 }

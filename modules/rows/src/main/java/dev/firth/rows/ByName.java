@@ -1,7 +1,5 @@
 package dev.firth.rows;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.firth.rowformat.Bytes;
 import dev.firth.rowformat.Field;
 import dev.firth.wire.ErrorCode;
@@ -9,7 +7,6 @@ import dev.firth.wire.FirthException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /** Moves a write's rows to a later schema by their columns' names, when their text is gone. */
 public final class ByName {
@@ -22,13 +19,7 @@ public final class ByName {
   public static List<BucketRows> convert(RowSchema from, RowSchema to, List<BucketRows> parts) {
     requireSameFormerNames(from.row(), to.row());
     int rowCount = parts.stream().mapToInt(BucketRows::rowCount).sum();
-    ByteBuffer rows =
-        parts.size() == 1
-            ? parts.getFirst().bytes()
-            : requireNonNull(parts.getFirst().order())
-                .join(
-                    parts.stream()
-                        .collect(Collectors.toMap(BucketRows::bucket, BucketRows::bytes)));
+    ByteBuffer rows = BucketRows.joined(parts);
     Retries.Encoded moved =
         new Retries(from, to, Map.of()).encodings(rows, rowCount).findFirst().orElseThrow();
     if (moved.widened()) {

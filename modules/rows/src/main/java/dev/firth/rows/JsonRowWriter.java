@@ -1,27 +1,21 @@
 package dev.firth.rows;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.format.DateTimeFormatter.ISO_TIME;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonFactoryBuilder;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.StreamWriteFeature;
-import com.fasterxml.jackson.core.io.SerializedString;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.fasterxml.jackson.core.io.NumberOutput;
+import dev.firth.rowformat.Bytes;
 import dev.firth.rowformat.Field;
+import dev.firth.rowformat.JsonText;
+import dev.firth.rowformat.Kind;
 import dev.firth.rowformat.RowBytes;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Base64;
-import java.util.IdentityHashMap;
+import java.util.BitSet;
 import java.util.Set;
-import java.util.UUID;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.DateTimeUtil;
 
@@ -30,198 +24,235 @@ import org.apache.iceberg.util.DateTimeUtil;
  * uses it at a time.
  */
 public final class JsonRowWriter {
-  private static final JsonFactory FACTORY =
-      new JsonFactoryBuilder()
-          .rootValueSeparator("")
-          .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
-          .disable(StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
-          .build();
+  /** Text is handed over in pieces of about this size. Base64 needs a multiple of three. */
+  private static final int PIECE_BYTES = 3 << 12;
+
+  private static final int LONG_CHARS = 20;
+  private static final BitSet NONE = new BitSet();
+  private static final byte[][] ESCAPES =
+      IntStream.rangeClosed(0, '\\')
+          .mapToObj(c -> JsonStringEncoder.getInstance().quoteAsUTF8(Character.toString(c)))
+          .toArray(byte[][]::new);
+
+  /** Copies the text that it is given. */
+  public interface Sink {
+    void write(byte[] text, int from, int length);
+  }
 
   private final Field row;
-  private final Set<String> omitted;
-  private final JsonGenerator json;
-  private final IdentityHashMap<Field, SerializedString[]> quotedNames = new IdentityHashMap<>(2);
+  private final BitSet omitted = new BitSet();
+  private final Sink sink;
+  private final Bytes text = new Bytes(256);
+  private final Bytes piece = new Bytes(0);
   private final TimestampText timestamps = new TimestampText();
 
   /**
-   * After each call, the stream has all that was written.
+   * After each call, the sink has all that was written.
    *
    * @param row see {@link StreamLayout#row}
    * @param omitted the names of top-level columns to leave out
    */
-  public JsonRowWriter(Field row, Set<String> omitted, OutputStream out) {
+  public JsonRowWriter(Field row, Set<String> omitted, Sink sink) {
     this.row = row;
-    this.omitted = omitted;
-    try {
-      this.json = FACTORY.createGenerator(out);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    this.sink = sink;
+    for (int i = 0; i < row.children.length; i++) {
+      this.omitted.set(i, omitted.contains(row.children[i].name));
     }
   }
 
   /** Writes the row at an index of a little-endian buffer as one object, and returns its end. */
   public int writeRow(ByteBuffer rows, int at) {
-    try {
-      json.writeStartObject();
-      int end = writeFields(row, omitted, rows, at);
-      json.writeEndObject();
-      json.flush();
-      return end;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    int end = writeStruct(row, omitted, rows, at);
+    flush();
+    return end;
   }
 
   /** As {@link #writeRow}, with {@code _bucket}, {@code _offset} and a line feed. */
   int writeLine(ByteBuffer rows, int at, int bucket, long offset) {
-    try {
-      json.writeStartObject();
-      int end = writeFields(row, omitted, rows, at);
-      json.writeNumberField(StreamLayout.BUCKET_COLUMN, bucket);
-      json.writeNumberField(StreamLayout.OFFSET_COLUMN, offset);
-      json.writeEndObject();
-      json.writeRaw('\n');
-      json.flush();
-      return end;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private int writeFields(Field struct, Set<String> leftOut, ByteBuffer rows, int bitmap)
-      throws IOException {
-    SerializedString[] names = quotedNames.computeIfAbsent(struct, JsonRowWriter::namesIn);
-    int at = bitmap + RowBytes.bitmapBytes(struct.children.length);
-    for (int i = 0; i < struct.children.length; i++) {
-      Field child = struct.children[i];
-      boolean present = RowBytes.bit(rows, bitmap, i);
-      if (leftOut.contains(child.name)) {
-        at = present ? RowBytes.skip(child, rows, at) : at;
-      } else {
-        json.writeFieldName(names[i]);
-        at = writeOrNull(child, present, rows, at);
-      }
-    }
-    return at;
-  }
-
-  private static SerializedString[] namesIn(Field struct) {
-    return Stream.of(struct.children)
-        .map(child -> new SerializedString(child.name))
-        .toArray(SerializedString[]::new);
-  }
-
-  private int writeOrNull(Field field, boolean present, ByteBuffer rows, int at)
-      throws IOException {
-    if (present) {
-      return write(field, rows, at);
-    }
-    json.writeNull();
-    return at;
-  }
-
-  private int write(Field field, ByteBuffer rows, int at) throws IOException {
-    if (field.width > 0) {
-      writeFixedWidth(field, rows, at);
-      return at + field.width;
-    }
-    if (field.type.isStructType()) {
-      json.writeStartObject();
-      int end = writeFields(field, Set.of(), rows, at);
-      json.writeEndObject();
-      return end;
-    }
-    int count = RowBytes.count(rows, at);
-    int from = at + RowBytes.countBytes(count);
-    switch (field.kind) {
-      case LIST -> {
-        return writeList(field.children[0], count, rows, from);
-      }
-      case MAP -> {
-        return writeMap(field, count, rows, from);
-      }
-      case STRING -> json.writeUTF8String(copy(rows, from, count), 0, count);
-      default -> writeBase64(copy(rows, from, count));
-    }
-    return from + count;
-  }
-
-  private void writeFixedWidth(Field field, ByteBuffer rows, int at) throws IOException {
-    switch (field.typeId) {
-      case BOOLEAN -> json.writeBoolean(rows.get(at) != 0);
-      case INTEGER -> json.writeNumber(rows.getInt(at));
-      case LONG -> json.writeNumber(rows.getLong(at));
-      case FLOAT -> json.writeNumber(rows.getFloat(at));
-      case DOUBLE -> json.writeNumber(rows.getDouble(at));
-      case DATE -> json.writeString(DateTimeUtil.dateFromDays(rows.getInt(at)).toString());
-      case TIME -> json.writeString(ISO_TIME.format(DateTimeUtil.timeFromMicros(rows.getLong(at))));
-      case TIMESTAMP -> {
-        int length =
-            timestamps.print(
-                rows.getLong(at), ((Types.TimestampType) field.type).shouldAdjustToUTC());
-        json.writeRawUTF8String(timestamps.ascii, 0, length);
-      }
-      case DECIMAL ->
-          json.writeString(((BigDecimal) RowBytes.value(field, rows, at)).toPlainString());
-      case UUID -> json.writeString(RowBytes.value(field, rows, at).toString());
-      default -> writeBase64(copy(rows, at, field.width));
-    }
-  }
-
-  private int writeList(Field element, int count, ByteBuffer rows, int bitmap) throws IOException {
-    int at = element.required ? bitmap : bitmap + RowBytes.bitmapBytes(count);
-    json.writeStartArray();
-    for (int i = 0; i < count; i++) {
-      at = writeOrNull(element, element.required || RowBytes.bit(rows, bitmap, i), rows, at);
-    }
-    json.writeEndArray();
-    return at;
-  }
-
-  private int writeMap(Field map, int count, ByteBuffer rows, int firstKey) throws IOException {
-    Field key = map.children[0];
-    Field value = map.children[1];
-    int bitmap = firstKey;
-    for (int i = 0; i < count; i++) {
-      bitmap = RowBytes.skip(key, rows, bitmap);
-    }
-    int at = value.required ? bitmap : bitmap + RowBytes.bitmapBytes(count);
-    int keyAt = firstKey;
-    json.writeStartObject();
-    for (int i = 0; i < count; i++) {
-      json.writeFieldName(keyText(key, rows, keyAt));
-      keyAt = RowBytes.skip(key, rows, keyAt);
-      at = writeOrNull(value, value.required || RowBytes.bit(rows, bitmap, i), rows, at);
-    }
-    json.writeEndObject();
-    return at;
+    int end = writeStruct(row, omitted, rows, at);
+    text.truncate(text.size() - 1);
+    writeAscii(",\"" + StreamLayout.BUCKET_COLUMN + "\":");
+    writeWhole(bucket);
+    writeAscii(",\"" + StreamLayout.OFFSET_COLUMN + "\":");
+    writeWhole(offset);
+    writeAscii("}\n");
+    flush();
+    return end;
   }
 
   /** A key is spelled as its JSON value is, without quotes. */
-  public static String keyText(Field key, ByteBuffer rows, int at) throws IOException {
-    if (key.type instanceof Types.StringType) {
+  public static String keyText(Field key, ByteBuffer rows, int at) {
+    if (key.kind == Kind.STRING) {
       return (String) RowBytes.value(key, rows, at);
     }
-    ByteArrayOutputStream text = new ByteArrayOutputStream();
-    JsonRowWriter writer = new JsonRowWriter(key, Set.of(), text);
+    Bytes json = new Bytes(64);
+    JsonRowWriter writer = new JsonRowWriter(key, Set.of(), json::put);
     writer.write(key, rows, at);
-    writer.json.close();
-    try (JsonParser parser = FACTORY.createParser(text.toByteArray())) {
-      return parser.nextToken().isScalarValue()
-          ? parser.getText()
-          : text.toString(StandardCharsets.UTF_8);
+    writer.flush();
+    int quote = json.array()[0] == '"' ? 1 : 0;
+    return new String(json.array(), quote, json.size() - 2 * quote, UTF_8);
+  }
+
+  private int writeStruct(Field struct, BitSet leftOut, ByteBuffer rows, int bitmap) {
+    int at = bitmap + RowBytes.bitmapBytes(struct.children.length);
+    int written = 0;
+    text.putByte('{');
+    for (int i = 0; i < struct.children.length; i++) {
+      Field child = struct.children[i];
+      boolean present = RowBytes.bit(rows, bitmap, i);
+      if (leftOut.get(i)) {
+        at = present ? RowBytes.skip(child, rows, at) : at;
+      } else {
+        beginItem(written++);
+        text.putByte('"');
+        text.put(child.jsonName.asQuotedUTF8());
+        text.putPrefix('"' | ':' << Byte.SIZE, 2);
+        at = writeOrNull(child, present, rows, at);
+      }
+    }
+    text.putByte('}');
+    return at;
+  }
+
+  private int writeOrNull(Field field, boolean present, ByteBuffer rows, int at) {
+    if (present) {
+      return write(field, rows, at);
+    }
+    writeAscii("null");
+    return at;
+  }
+
+  private int write(Field field, ByteBuffer rows, int at) {
+    if (field.width > 0) {
+      writeFixedWidth(field, rows, at);
+      return at + field.width;
+    } else if (field.kind == Kind.STRUCT) {
+      return writeStruct(field, NONE, rows, at);
+    }
+    int count = RowBytes.count(rows, at);
+    int from = at + RowBytes.countBytes(count);
+    return field.children.length > 0
+        ? writeItems(field, count, rows, from)
+        : writeBytes(field.kind, rows, from, from + count);
+  }
+
+  private void writeFixedWidth(Field field, ByteBuffer rows, int at) {
+    switch (field.typeId) {
+      case BOOLEAN -> writeAscii(rows.get(at) != 0 ? "true" : "false");
+      case INTEGER -> writeWhole(rows.getInt(at));
+      case LONG -> writeWhole(rows.getLong(at));
+      case FLOAT -> writeFloating(Float.toString(rows.getFloat(at)));
+      case DOUBLE -> writeFloating(Double.toString(rows.getDouble(at)));
+      case DATE -> writeQuoted(DateTimeUtil.dateFromDays(rows.getInt(at)).toString());
+      case TIME -> writeQuoted(ISO_TIME.format(DateTimeUtil.timeFromMicros(rows.getLong(at))));
+      case TIMESTAMP -> {
+        boolean zoned = ((Types.TimestampType) field.type).shouldAdjustToUTC();
+        text.putByte('"');
+        text.put(timestamps.ascii, 0, timestamps.print(rows.getLong(at), zoned));
+        text.putByte('"');
+      }
+      case DECIMAL -> writeQuoted(((BigDecimal) RowBytes.value(field, rows, at)).toPlainString());
+      case UUID -> writeQuoted(RowBytes.value(field, rows, at).toString());
+      default -> writeBytes(Kind.BINARY, rows, at, at + field.width);
     }
   }
 
-  /** The JDK's encoder uses vector instructions, and Jackson's does not. */
-  private void writeBase64(byte[] bytes) throws IOException {
-    byte[] text = Base64.getEncoder().encode(bytes);
-    json.writeRawUTF8String(text, 0, text.length);
+  /** A map lies in a row as its keys do in a list, followed by its values. */
+  private int writeItems(Field collection, int count, ByteBuffer rows, int first) {
+    boolean isMap = collection.kind == Kind.MAP;
+    Field key = collection.children[0];
+    Field item = collection.children[isMap ? 1 : 0];
+    int bitmap = first;
+    for (int i = 0; isMap && i < count; i++) {
+      bitmap = RowBytes.skip(key, rows, bitmap);
+    }
+    int at = item.required ? bitmap : bitmap + RowBytes.bitmapBytes(count);
+    int keyAt = first;
+    text.putByte(isMap ? '{' : '[');
+    for (int i = 0; i < count; i++) {
+      beginItem(i);
+      if (isMap) {
+        byte[] name = keyText(key, rows, keyAt).getBytes(UTF_8);
+        writeBytes(Kind.STRING, ByteBuffer.wrap(name), 0, name.length);
+        text.putByte(':');
+        keyAt = RowBytes.skip(key, rows, keyAt);
+      }
+      at = writeOrNull(item, item.required || RowBytes.bit(rows, bitmap, i), rows, at);
+    }
+    text.putByte(isMap ? '}' : ']');
+    return at;
   }
 
-  private static byte[] copy(ByteBuffer rows, int at, int length) {
-    byte[] bytes = new byte[length];
-    rows.get(at, bytes);
-    return bytes;
+  private int writeBytes(Kind kind, ByteBuffer rows, int from, int to) {
+    text.putByte('"');
+    for (int at = from; at < to; at += PIECE_BYTES) {
+      int length = Math.min(PIECE_BYTES, to - at);
+      piece.truncate(0);
+      piece.extend(length);
+      byte[] bytes = piece.array();
+      rows.get(at, bytes, 0, length);
+      if (kind == Kind.STRING) {
+        writeEscaped(bytes, length);
+      } else {
+        text.put(Base64.getEncoder().encode(ByteBuffer.wrap(bytes, 0, length)).array());
+      }
+      flushIfFull();
+    }
+    text.putByte('"');
+    return to;
+  }
+
+  private void writeEscaped(byte[] utf8, int length) {
+    int from = 0;
+    for (int to; (to = JsonText.endOfRun(utf8, from, length)) >= 0; from = to + 1) {
+      text.put(utf8, from, to - from);
+      text.put(ESCAPES[utf8[to]]);
+    }
+    text.put(utf8, from, length - from);
+  }
+
+  private void writeWhole(long number) {
+    int at = text.extend(LONG_CHARS);
+    text.truncate(NumberOutput.outputLong(number, text.array(), at));
+  }
+
+  /** JSON has no numbers for NaN and the infinities. */
+  private void writeFloating(String number) {
+    if (number.charAt(number.length() - 1) > '9') {
+      writeQuoted(number);
+    } else {
+      writeAscii(number);
+    }
+  }
+
+  private void writeQuoted(String ascii) {
+    text.putByte('"');
+    writeAscii(ascii);
+    text.putByte('"');
+  }
+
+  @SuppressWarnings("deprecation") // It is exact for ASCII, and makes no array.
+  private void writeAscii(String ascii) {
+    int at = text.extend(ascii.length());
+    ascii.getBytes(0, ascii.length(), text.array(), at);
+  }
+
+  private void beginItem(int index) {
+    flushIfFull();
+    if (index > 0) {
+      text.putByte(',');
+    }
+  }
+
+  private void flushIfFull() {
+    if (text.size() >= PIECE_BYTES) {
+      flush();
+    }
+  }
+
+  private void flush() {
+    int length = text.size();
+    text.truncate(0);
+    sink.write(text.array(), 0, length);
   }
 }

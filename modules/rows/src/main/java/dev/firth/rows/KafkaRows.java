@@ -3,8 +3,6 @@ package dev.firth.rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import dev.firth.rowformat.BadValue;
 import dev.firth.rowformat.Bytes;
 import dev.firth.rowformat.Field;
@@ -20,13 +18,13 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a write from a batch of Kafka records. Each record becomes exactly one row. */
@@ -44,6 +42,7 @@ public final class KafkaRows implements SentRow<RuntimeException> {
   /** A column that is filled from a part of the record other than the fields of its JSON. */
   private record Part(int column, BooleanSupplier isPresent, Consumer<Bytes> encoder) {}
 
+  private static final Comparator<Part> BY_COLUMN = Comparator.comparingInt(Part::column);
   private static final String NOT_JSON_ADVICE =
       "A table with firth.kafka.value=raw takes any bytes, and one with firth.bad-rows=rescue keeps such records";
 
@@ -82,11 +81,9 @@ public final class KafkaRows implements SentRow<RuntimeException> {
         schema.rules().hasRawValues()
             ? null
             : new JsonRow(columns, out, schema.times(), conversion.unknownFields());
-    parts =
-        allParts()
-            .filter(part -> part.column() >= 0)
-            .sorted(Comparator.comparingInt(Part::column))
-            .toList();
+    parts = new ArrayList<>(allParts());
+    parts.removeIf(part -> part.column() < 0);
+    parts.sort(BY_COLUMN);
   }
 
   /** The rows stay together, whatever their keys, and take about {@code expectedBytes}. */
@@ -97,6 +94,9 @@ public final class KafkaRows implements SentRow<RuntimeException> {
       for (Message next : records) {
         row.record = next;
         conversion.add(row);
+      }
+      if (row.json != null) {
+        row.json.close();
       }
     };
   }
@@ -203,8 +203,8 @@ public final class KafkaRows implements SentRow<RuntimeException> {
         : new byte[0];
   }
 
-  private Stream<Part> allParts() {
-    return Stream.of(
+  private List<Part> allParts() {
+    return List.of(
         part(KafkaColumns.KEY, () -> record.key() != null, to -> putCounted(record.key(), to)),
         part(
             KafkaColumns.VALUE, () -> record.value() != null, to -> putCounted(record.value(), to)),
@@ -237,15 +237,8 @@ public final class KafkaRows implements SentRow<RuntimeException> {
   }
 
   private void encodeJson(JsonRow row, Span value) {
-    if (!isUtf8(value)) {
-      throw notJson();
-    }
-    try (JsonParser parser = row.open(batch, value.from(), value.to())) {
-      if (parser.nextToken() != JsonToken.START_OBJECT) {
-        throw notJson();
-      }
-      row.encode();
-      if (parser.nextToken() != null) {
+    try {
+      if (!isUtf8(value) || !row.encodeOnly(batch, value.from(), value.to())) {
         throw notJson();
       }
     } catch (IOException _) {

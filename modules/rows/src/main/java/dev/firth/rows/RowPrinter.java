@@ -7,7 +7,6 @@ import dev.firth.rowformat.RowBytes;
 import dev.firth.rows.arrow.StreamWriter;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -77,8 +76,12 @@ public final class RowPrinter {
     return print(
         () -> {
           Bytes text = new Bytes(Math.toIntExact(RowRuns.bytes(runs) * 3 / 2), maxBytes);
-          JsonRowWriter writer = new JsonRowWriter(row, Set.of(), appendingTo(text));
-          return new Output(writer::writeLine, text::toArray);
+          JsonRowWriter.Sink counted =
+              (bytes, from, length) -> {
+                growBy(length);
+                text.put(bytes, from, length);
+              };
+          return new Output(new JsonRowWriter(row, Set.of(), counted)::writeLine, text::toArray);
         });
   }
 
@@ -143,21 +146,5 @@ public final class RowPrinter {
       reserve.accept(size + RESERVE_STEP_BYTES);
       reserved = size + RESERVE_STEP_BYTES;
     }
-  }
-
-  private OutputStream appendingTo(Bytes text) {
-    return new OutputStream() {
-      @Override
-      public void write(int one) {
-        growBy(1);
-        text.putByte(one);
-      }
-
-      @Override
-      public void write(byte[] bytes, int from, int length) {
-        growBy(length);
-        text.put(bytes, from, length);
-      }
-    };
   }
 }

@@ -111,7 +111,7 @@ public final class TextRows {
 
   /** Prints the rows as lines of JSON, and forgets them. */
   public void moveTo(ByteArrayOutputStream lines) {
-    JsonRowWriter json = kept == 0 ? null : new JsonRowWriter(row(), Set.of(), lines);
+    JsonRowWriter json = kept == 0 ? null : new JsonRowWriter(row(), Set.of(), lines::write);
     for (int at = 0; json != null && at < kept; lines.write('\n')) {
       at = json.writeRow(view(), at);
     }

@@ -64,7 +64,7 @@ class ArrowRowsTest {
   @ParameterizedTest
   @FieldSource("STREAMS")
   void givesTheSameBytesAsJsonWhoeverWroteIt(String name) throws IOException {
-    assertThat(ArrowRows.parseStream(SCHEMA, resource(name + ".arrows")))
+    assertThat(parse(SCHEMA, resource(name + ".arrows")))
         .isEqualTo(JsonRows.parse(SCHEMA, resource("rows.ndjson"), true));
   }
 
@@ -92,33 +92,33 @@ class ArrowRowsTest {
 
   @Test
   void readsLz4BlocksThatDependOnEachOther() throws IOException {
-    assertThat(ArrowRows.parseStream(SCHEMA, resource("long-lz4.arrows")))
+    assertThat(parse(SCHEMA, resource("long-lz4.arrows")))
         .isEqualTo(
             JsonRowsTest.parse(SCHEMA, "{'key':'" + "0123456789".repeat(20_000) + "'}", true));
   }
 
   @Test
   void readsAnEmptyBufferThatIsALengthWithNoFrame() throws IOException {
-    assertThat(ArrowRows.parseStream(SCHEMA, resource("frameless-lz4.arrows")))
+    assertThat(parse(SCHEMA, resource("frameless-lz4.arrows")))
         .isEqualTo(JsonRowsTest.parse(SCHEMA, "{'key':''}", true));
   }
 
   @Test
   void refusesWhatWouldLoseSomething() {
-    assertThatThrownBy(() -> ArrowRows.parseStream(SCHEMA, resource("nanoseconds.arrows")))
+    assertThatThrownBy(() -> parse(SCHEMA, resource("nanoseconds.arrows")))
         .hasMessage(
             "Row 3, column 'at': 1 nanoseconds does not fit the type timestamptz. A table with firth.time.nanos=truncate takes such times");
-    assertThatThrownBy(() -> ArrowRows.parseStream(Layouts.of(), resource("nanoseconds.arrows")))
+    assertThatThrownBy(() -> parse(Layouts.of(), resource("nanoseconds.arrows")))
         .hasMessageStartingWith("Arrow schema, column 'at': the table has no such column");
     RowSchema textual = Layouts.of(optional(2, "at", Types.StringType.get()));
-    assertThatThrownBy(() -> ArrowRows.parseStream(textual, resource("nanoseconds.arrows")))
+    assertThatThrownBy(() -> parse(textual, resource("nanoseconds.arrows")))
         .hasMessageStartingWith(
             "Arrow schema, column 'at': Arrow's Timestamp cannot fill the type string.");
   }
 
   @Test
   void refusesToDecompressPastTheLimit() {
-    assertThatThrownBy(() -> ArrowRows.parseStream(SCHEMA, resource("bomb.arrows")))
+    assertThatThrownBy(() -> parse(SCHEMA, resource("bomb.arrows")))
         .isInstanceOfSatisfying(
             FirthException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE));
   }
@@ -131,7 +131,7 @@ class ArrowRowsTest {
     int refused = 0;
     for (int i = 0; i < Mutations.ROUNDS; i++) {
       try {
-        ArrowRows.parseStream(SCHEMA, Mutations.of(valid, random));
+        parse(SCHEMA, Mutations.of(valid, random));
       } catch (FirthException refusal) {
         assertThat(refusal.code()).isIn(ErrorCode.INVALID, ErrorCode.TOO_LARGE);
         refused++;
@@ -149,12 +149,10 @@ class ArrowRowsTest {
             Layouts.with(Layouts.of(), WriteRules.UNKNOWN_FIELDS, "add"), ArrowRows.stream(stream));
     RowSchema rescuing = Layouts.with(Layouts.of(), WriteRules.UNKNOWN_FIELDS, "rescue");
 
-    var expected = Layouts.read(SCHEMA, ArrowRows.parseStream(SCHEMA, stream)).getFirst();
-    var added = Layouts.read(wide, ArrowRows.parseStream(wide, stream)).getFirst();
+    var expected = Layouts.read(SCHEMA, parse(SCHEMA, stream)).getFirst();
+    var added = Layouts.read(wide, parse(wide, stream)).getFirst();
     Object rescued =
-        Layouts.read(rescuing, ArrowRows.parseStream(rescuing, stream))
-            .getFirst()
-            .getField("_rescued");
+        Layouts.read(rescuing, parse(rescuing, stream)).getFirst().getField("_rescued");
 
     for (String column : List.of("flag", "clock")) {
       assertThat(added.getField(column)).isNotNull().isEqualTo(expected.getField(column));
@@ -176,7 +174,7 @@ class ArrowRowsTest {
     int taken = 0;
     for (int i = 0; i < Mutations.ROUNDS; i++) {
       try {
-        for (BucketRows part : ArrowRows.parseStream(rescuing, Mutations.of(valid, random))) {
+        for (BucketRows part : parse(rescuing, Mutations.of(valid, random))) {
           assertThat(rescuing.allIn(part.bytes(), part.rowCount(), 0)).isTrue();
           taken++;
         }
@@ -191,5 +189,9 @@ class ArrowRowsTest {
     try (InputStream in = ArrowRowsTest.class.getResourceAsStream("/arrow/" + name)) {
       return in.readAllBytes();
     }
+  }
+
+  private static List<BucketRows> parse(RowSchema schema, byte[] ipcStream) {
+    return new Conversion(schema, "").read(ArrowRows.stream(ipcStream));
   }
 }

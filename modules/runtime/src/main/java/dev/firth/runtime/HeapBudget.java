@@ -4,7 +4,6 @@ import dev.firth.runtime.MemoryUse.Kind;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -118,10 +117,11 @@ public final class HeapBudget {
   }
 
   private long used(Kind kind) {
-    return Arrays.stream(MemoryUse.values())
-        .filter(use -> use.kind() == kind)
-        .mapToLong(this::used)
-        .sum();
+    long sum = 0;
+    for (MemoryUse use : MemoryUse.values()) {
+      sum += use.kind() == kind ? used(use) : 0;
+    }
+    return sum;
   }
 
   public synchronized long used(MemoryUse use) {

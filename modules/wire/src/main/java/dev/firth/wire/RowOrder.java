@@ -31,14 +31,6 @@ public final class RowOrder {
     }
   }
 
-  /** A copy that later rows leave unchanged. */
-  public RowOrder copy() {
-    RowOrder copy = new RowOrder();
-    copy.runs = Arrays.copyOf(runs, count + 1);
-    copy.count = count;
-    return copy;
-  }
-
   /** The write's rows, given by bucket, in the order written. */
   public ByteBuffer join(Map<Integer, ByteBuffer> shares) {
     Map<Integer, ByteBuffer> unread = new HashMap<>();

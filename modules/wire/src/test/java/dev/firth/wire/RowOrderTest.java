@@ -27,11 +27,9 @@ class RowOrderTest {
         expected.writeBytes(row);
       }
     }
-    RowOrder copy = order.copy();
-    order.add(0, 1);
 
     Map<Integer, ByteBuffer> rows = new HashMap<>();
     shares.forEach((bucket, bytes) -> rows.put(bucket, ByteBuffer.wrap(bytes.toByteArray())));
-    assertThat(copy.join(rows)).isEqualTo(ByteBuffer.wrap(expected.toByteArray()));
+    assertThat(order.join(rows)).isEqualTo(ByteBuffer.wrap(expected.toByteArray()));
   }
 }

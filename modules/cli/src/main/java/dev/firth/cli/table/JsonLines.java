@@ -39,7 +39,7 @@ final class JsonLines {
     List<Types.NestedField> fields = columns.stream().map(schema.asStruct()::field).toList();
     row = Field.row(fields, PartitionSpec.unpartitioned());
     positions = fields.stream().mapToInt(schema.columns()::indexOf).toArray();
-    json = new JsonRowWriter(row, Set.of(), lines);
+    json = new JsonRowWriter(row, Set.of(), lines::write);
   }
 
   void add(Record record) {

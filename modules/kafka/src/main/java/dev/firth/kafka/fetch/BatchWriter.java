@@ -6,7 +6,6 @@ import dev.firth.rowformat.RowBytes;
 import dev.firth.rows.JsonRowWriter;
 import dev.firth.tables.BucketPage;
 import dev.firth.wire.FirthException;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +53,7 @@ final class BatchWriter {
     next = baseOffset;
     out = new ChargedOutput(memory, HEADER_BYTES + (int) Math.min(maxBytes, 3 * page.bytes()));
     text = new ChargedOutput(memory, 0);
-    json = new JsonRowWriter(columns.row, columns.outsideValue, text);
+    json = new JsonRowWriter(columns.row, columns.outsideValue, text::write);
     builder =
         new MemoryRecordsBuilder(
             out.stream(),
@@ -82,8 +81,7 @@ final class BatchWriter {
       RecordColumns columns,
       int maxBytes,
       int maxAloneBytes,
-      BatchMemory memory)
-      throws IOException {
+      BatchMemory memory) {
     if (maxAloneBytes < HEADER_BYTES) {
       return null;
     }
@@ -106,7 +104,7 @@ final class BatchWriter {
         new EndTransactionMarker(ControlRecordType.COMMIT, /* coordinatorEpoch= */ 0));
   }
 
-  private @Nullable Batch fill(int maxBytes, int maxAloneBytes) throws IOException {
+  private @Nullable Batch fill(int maxBytes, int maxAloneBytes) {
     List<LoggedRows> runs = page.rows();
     for (int i = 0; i < runs.size(); i++) {
       LoggedRows run = runs.get(i);
@@ -140,8 +138,7 @@ final class BatchWriter {
   }
 
   /** A record that is refused waits for a batch of its own, so that those before it are sent. */
-  private int tryAppend(long offset, long loggedMs, ByteBuffer rows, int at, int maxBytes)
-      throws IOException {
+  private int tryAppend(long offset, long loggedMs, ByteBuffer rows, int at, int maxBytes) {
     int room = maxBytes - out.stream().position();
     // A record that is as large as the last would be encoded in vain.
     if (lastRecordBytes > room || offset - baseOffset > Integer.MAX_VALUE) {
@@ -158,8 +155,7 @@ final class BatchWriter {
   }
 
   /** Returns the end of the row, or -1 if its record does not fit. */
-  private int append(long offset, long loggedMs, ByteBuffer rows, int at, int room)
-      throws IOException {
+  private int append(long offset, long loggedMs, ByteBuffer rows, int at, int room) {
     boolean tombstone = columns.isTombstone(rows, at);
     ByteBuffer value = tombstone ? null : columns.keptValue(rows, at);
     int end;

@@ -2,11 +2,10 @@ package dev.firth.kafka.fetch;
 
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import java.io.OutputStream;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
 /** A growing buffer that asks for its memory before it takes it. */
-final class ChargedOutput extends OutputStream {
+final class ChargedOutput {
   /** librdkafka takes no answer over 100 MB. JSON can be many times as large as its row. */
   static final int MAX_BYTES = 90 << 20;
 
@@ -40,14 +39,7 @@ final class ChargedOutput extends OutputStream {
     stream.ensureRemaining(room);
   }
 
-  @Override
-  public void write(int oneByte) {
-    reserve(1);
-    stream.write(oneByte);
-  }
-
-  @Override
-  public void write(byte[] bytes, int from, int length) {
+  void write(byte[] bytes, int from, int length) {
     reserve(length);
     stream.write(bytes, from, length);
   }

@@ -22,7 +22,6 @@ import dev.firth.tables.StreamTable;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -246,7 +245,7 @@ public final class FetchApi {
 
   /** Runs off the loop. As in Kafka, the answer's first record is sent however large it is. */
   private Map<Cursor, BatchWriter.Batch> encode(
-      List<Found> all, int maxBytes, BodyBudget.Claim claim) throws IOException {
+      List<Found> all, int maxBytes, BodyBudget.Claim claim) {
     Map<Cursor, BatchWriter.Batch> sent = new HashMap<>();
     // Answers shrink as memory runs short, so that all consumers go on.
     int room = Math.clamp((budget.limit() - budget.used()) / 16, 0, Math.max(0, maxBytes));

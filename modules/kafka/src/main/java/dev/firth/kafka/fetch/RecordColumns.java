@@ -10,7 +10,6 @@ import dev.firth.rows.KafkaColumns;
 import dev.firth.rows.StreamLayout;
 import dev.firth.rows.WriteRules;
 import dev.firth.tables.StreamTable;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Set;
 import org.apache.kafka.common.header.Header;
@@ -67,7 +66,7 @@ final class RecordColumns {
   }
 
   /** A row that no Kafka producer wrote has its bucket key, as text. */
-  @Nullable ByteBuffer key(ByteBuffer rows, int rowAt) throws IOException {
+  @Nullable ByteBuffer key(ByteBuffer rows, int rowAt) {
     int produced = producedKey(rows, rowAt);
     int at = find(rows, rowAt, bucketKey);
     if (produced >= 0 || at < 0 || find(rows, rowAt, timestamp) >= 0) {

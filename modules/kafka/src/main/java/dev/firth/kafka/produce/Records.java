@@ -29,6 +29,7 @@ final class Records implements Iterable<Message> {
 
   private final int count;
   private final long baseTimestampMs;
+  private long hash;
 
   /** Its indexes are those of its array. */
   private final ByteBuffer body;
@@ -47,7 +48,7 @@ final class Records implements Iterable<Message> {
 
   /** The same for every try of the batch, however it is compressed. It is never 0. */
   long hash() {
-    long hash = Digest.of(body);
+    hash = hash == 0 ? Digest.of(body) : hash;
     return hash == 0 ? 1 : hash;
   }
 

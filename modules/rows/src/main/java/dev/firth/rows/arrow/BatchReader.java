@@ -11,7 +11,6 @@ import dev.firth.rowformat.UnknownFields;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +33,7 @@ public final class BatchReader {
 
   /** Spells a map's encoded key, for the path of a rescued field. */
   public interface KeySpelling {
-    String of(Field key, ByteBuffer rows, int at) throws IOException;
+    String of(Field key, ByteBuffer rows, int at);
   }
 
   private final List<Dictionary> dictionaries = new ArrayList<>();

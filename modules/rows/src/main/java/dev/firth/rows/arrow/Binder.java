@@ -12,8 +12,6 @@ import dev.firth.rowformat.SentRow;
 import dev.firth.rowformat.UnknownFields;
 import dev.firth.rows.arrow.Vector.Copier;
 import dev.firth.rows.arrow.Vector.Layout;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -337,11 +335,7 @@ final class Binder {
       }
       // Only a key within its type's range can be spelled.
       var _ = new RowChecker(key, rows.view()).value(key, at);
-      try {
-        return rules.keys().of(key, rows.view(), at);
-      } catch (IOException impossible) {
-        throw new UncheckedIOException(impossible);
-      }
+      return rules.keys().of(key, rows.view(), at);
     }
   }
 

@@ -41,6 +41,7 @@ public final class JsonRow implements SentRow<IOException> {
   private final RowParser parser;
   private final @Nullable UnknownFields unknown;
   private boolean typed;
+  private boolean isReusable;
 
   /** The last copy that {@link #mend} made, and the bytes that were sent. */
   private byte[] mended = new byte[0];
@@ -79,6 +80,40 @@ public final class JsonRow implements SentRow<IOException> {
   }
 
   /**
+   * Encodes a range of valid UTF-8, or returns false if it is not one object. A parser costs more
+   * than a small row, so the last one serves again if it has read a whole object of this array.
+   */
+  @SuppressWarnings({"ReferenceEquality", "ArrayEquals"})
+  public boolean encodeOnly(byte[] utf8, int from, int to) throws IOException {
+    JsonParser in = json;
+    if (isReusable && utf8 == text && in instanceof Utf8JsonParser last) {
+      last.turnTo(from, to);
+      base = from;
+      end = from;
+    } else {
+      close();
+      in = open(utf8, from, to);
+    }
+    isReusable = false;
+    if (in.nextToken() != JsonToken.START_OBJECT) {
+      return false;
+    }
+    encode();
+    while (end < to && isSpace(utf8[end])) {
+      end++;
+    }
+    isReusable = end == to;
+    return isReusable;
+  }
+
+  /** Gives the parser's buffers back. */
+  public void close() {
+    if (json != null) {
+      unchecked(json::close);
+    }
+  }
+
+  /**
    * A copy that is UTF-8, in which a control character stands for each bad byte. A row that is read
    * from it is bad if it has one, and loses only the values that do.
    */
@@ -112,6 +147,7 @@ public final class JsonRow implements SentRow<IOException> {
     start = from;
     end = to;
     malformed = why;
+    isReusable = false;
   }
 
   /** Notes that the text up to the parser's place belongs to no later row. */

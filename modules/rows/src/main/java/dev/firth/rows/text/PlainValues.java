@@ -5,6 +5,7 @@ import dev.firth.rowformat.Bytes;
 import dev.firth.rowformat.Field;
 import dev.firth.rowformat.Kind;
 import dev.firth.rowformat.Values;
+import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.util.stream.LongStream;
 import org.apache.iceberg.types.Types;
@@ -14,13 +15,10 @@ import org.apache.iceberg.types.Types;
  * and short numbers. It gives the same bytes as {@link TextValues}, with no garbage.
  */
 public final class PlainValues {
-  private static final int SAFE_DIGITS = 18;
+  static final int SAFE_DIGITS = 18;
 
   /** A number this short, without an exponent, cannot overflow a float or round to zero. */
   private static final int SAFE_FRACTION_CHARS = 32;
-
-  /** A double holds every number of this many digits. */
-  private static final int EXACT_DIGITS = 15;
 
   /** Longer text is too seldom all ASCII to be tried as such. */
   private static final int LONG_TEXT = 64;
@@ -29,6 +27,12 @@ public final class PlainValues {
   private static final int LOWER_CASE = 0x20;
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, n -> n * 10).limit(SAFE_DIGITS + 1).toArray();
+
+  /** The first 64 bits of one over each of those, rounded down. */
+  private static final long[] RECIPROCALS =
+      LongStream.of(POWERS_OF_TEN)
+          .map(n -> BigInteger.ONE.shiftLeft(scaleOf(n)).divide(BigInteger.valueOf(n)).longValue())
+          .toArray();
 
   private PlainValues() {}
 
@@ -172,15 +176,39 @@ public final class PlainValues {
     int places = point < 0 ? 0 : to - point - 1;
     if (digits == 0 || to - from > SAFE_FRACTION_CHARS) {
       return false;
-    } else if (field.kind == Kind.DOUBLE && digits <= EXACT_DIGITS) {
-      // Both numbers are exact as doubles, so their quotient is correctly rounded.
-      double value = mantissa / (double) POWERS_OF_TEN[places];
-      out.putLong(Double.doubleToRawLongBits(value) | (long) (first - from) << 63);
-      return true;
     } else if (field.type instanceof Types.DecimalType decimal) {
       return decimal(decimal, first == from ? mantissa : -mantissa, digits, places, out);
+    } else if (digits <= SAFE_DIGITS && quotient(field, first > from, mantissa, places, out)) {
+      return true;
     }
     return mark == '.' && nearest(field, text, from, to - from, out);
+  }
+
+  /**
+   * Writes the float or double nearest to digits / 10^places, unless that is too close to call.
+   * Multiplying by the reciprocal gives 62 or 63 bits, which fall short by less than two. If both
+   * ends of that range round alike, so does the true quotient.
+   */
+  static boolean quotient(Field field, boolean negative, long digits, int places, Bytes out) {
+    int shift = Long.numberOfLeadingZeros(digits);
+    long low = Math.unsignedMultiplyHigh(digits << shift, RECIPROCALS[places]) >>> 1;
+    long high = digits == 0 ? 0 : low + 2;
+    long exponent = Long.SIZE + 1L - shift - scaleOf(POWERS_OF_TEN[places]);
+    double unit = Double.longBitsToDouble((Double.MAX_EXPONENT + exponent) << 52);
+    double signed = negative ? -unit : unit;
+    if (field.kind == Kind.DOUBLE && (double) low == (double) high) {
+      out.putLong(Double.doubleToRawLongBits((double) low * signed));
+    } else if (field.kind == Kind.FLOAT && (float) low == (float) high) {
+      out.putInt(Float.floatToRawIntBits((float) ((float) low * signed)));
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** The power of two that, divided by the number, has exactly 64 bits. */
+  private static int scaleOf(long number) {
+    return 2 * Long.SIZE - 1 - Long.numberOfLeadingZeros(number - 1);
   }
 
   /** A short number with an exponent of one or two digits is well within a double's range. */

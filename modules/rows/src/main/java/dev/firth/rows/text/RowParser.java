@@ -311,7 +311,13 @@ public final class RowParser {
 
   private void struct(Field struct, JsonParser json) throws IOException {
     StructBuilder builder = begin(struct);
-    for (Field field = builder.next(json); field != null; field = builder.next(json)) {
+    while (true) {
+      if (screen == null && !typed && json instanceof Utf8JsonParser utf8) {
+        utf8.copyPlainMembers(builder, this, out);
+      }
+      if (!(builder.next(json) instanceof Field field)) {
+        break;
+      }
       if (json.nextToken() != JsonToken.VALUE_NULL) {
         value(field, json);
         builder.filled();

@@ -2,7 +2,6 @@ package dev.firth.rows.text;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.io.SerializedString;
 import dev.firth.rowformat.BadValue;
 import dev.firth.rowformat.Bytes;
 import dev.firth.rowformat.Field;
@@ -18,8 +17,8 @@ public final class StructBuilder {
   private final RowParser.@Nullable UnknownHandler unknown;
   private final boolean typed;
 
-  /** Each is made once its field has come where expected, which most of a wide table's never do. */
-  private final @Nullable SerializedString[] names;
+  /** At 0 the field that last came first, and at n + 1 the one that last followed field n. */
+  private final int[] followers;
 
   private final int[] starts;
   private final int[] ends;
@@ -38,7 +37,8 @@ public final class StructBuilder {
     this.unknown = unknown;
     this.struct = struct;
     this.out = out;
-    this.names = new SerializedString[struct.children.length];
+    this.followers = new int[struct.children.length + 1];
+    Arrays.setAll(followers, place -> place % struct.children.length);
     this.starts = new int[struct.children.length];
     this.ends = new int[struct.children.length];
     this.namedIn = new long[struct.children.length];
@@ -60,26 +60,27 @@ public final class StructBuilder {
     return field(index);
   }
 
-  /**
-   * Starts the field that the parser names next, which mostly follows the last. Null at the end.
-   */
-  @Nullable Field next(JsonParser json) throws IOException {
-    int expected = Math.min(lastNamed + 1, names.length - 1);
-    SerializedString name = names[expected];
-    if (name == null) {
-      json.nextToken();
-      Field field = firstKnown(json);
-      if (field != null && lastNamed == expected) {
-        names[expected] = new SerializedString(field.name);
-      }
-      return field;
-    } else if (json.nextFieldName(name)) {
-      return field(expected);
-    }
-    return firstKnown(json);
+  /** The field that is likely to come next, unless it has come already. */
+  @Nullable Field expected() {
+    int index = followers[lastNamed + 1];
+    return namedIn[index] == number ? null : struct.children[index];
   }
 
-  private @Nullable Field firstKnown(JsonParser json) throws IOException {
+  /** Notes that the caller has added the {@link #expected} field's value, or nothing for a null. */
+  void addedExpected(int start) {
+    field(followers[lastNamed + 1]);
+    starts[lastNamed] = start;
+    if (out.size() > start) {
+      filled();
+    }
+  }
+
+  /** Starts the field that the parser names next. Null at the end. */
+  @Nullable Field next(JsonParser json) throws IOException {
+    int expected = followers[lastNamed + 1];
+    if (json.nextFieldName(struct.children[expected].jsonName)) {
+      return field(expected);
+    }
     for (; json.hasToken(JsonToken.FIELD_NAME); json.nextToken()) {
       String name = json.currentName();
       name = typed ? TypedValues.fieldName(name, struct.childNames()) : name;
@@ -99,6 +100,7 @@ public final class StructBuilder {
     }
     namedIn[index] = number;
     inOrder &= index > lastNamed;
+    followers[lastNamed + 1] = index;
     lastNamed = index;
     starts[index] = out.size();
     ends[index] = out.size();

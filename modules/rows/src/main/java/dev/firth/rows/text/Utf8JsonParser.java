@@ -9,26 +9,29 @@ import com.fasterxml.jackson.core.io.IOContext;
 import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
 import com.fasterxml.jackson.core.sym.ByteQuadsCanonicalizer;
 import dev.firth.rowformat.Bytes;
+import dev.firth.rowformat.Field;
+import dev.firth.rowformat.JsonText;
+import dev.firth.rowformat.Kind;
+import dev.firth.rowformat.Values;
 import dev.firth.wire.TypedJson;
 import java.io.InputStream;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.Base64;
+import org.apache.iceberg.types.Type.TypeID;
 
 /**
- * Jackson's parser of UTF-8, which can also hand over a string's bytes without decoding them.
- * Whatever is unusual or wrong about a string is left to Jackson.
+ * Jackson's parser of UTF-8, which can also encode the commonest values straight from their bytes.
+ * Whatever is unusual or wrong is left to Jackson, so the rows and the refusals are the same.
  */
 public final class Utf8JsonParser extends UTF8StreamJsonParser {
-  private static final VarHandle LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int BUFFER_BYTES = 64 << 10;
-  private static final long EACH_BYTE = 0x0101010101010101L;
   private static final String ESCAPES = "\"\\/bfnrt";
   private static final String ESCAPED = "\"\\/\b\f\n\r\t";
   private static final int UNIT_CHARS = 6;
+  private static final byte[] TRUE = "true".getBytes(UTF_8);
+  private static final byte[] FALSE = "false".getBytes(UTF_8);
+  private static final byte[] NULL = "null".getBytes(UTF_8);
 
   /** Takes every stream and array for UTF-8 without a byte-order mark. */
   public static final class Factory extends JsonFactory {
@@ -68,6 +71,112 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
     super(context, features, null, null, names, text, from, to, 0, false);
   }
 
+  /** Turns to another range of its array. It must be between two outermost values. */
+  void turnTo(int from, int to) {
+    _inputPtr = from;
+    _inputEnd = to;
+    _currInputProcessed = -from;
+  }
+
+  /**
+   * Encodes the current object's next members, while they come as expected and their values are
+   * plain. It makes no tokens, and stops between two members, where Jackson can go on.
+   */
+  void copyPlainMembers(StructBuilder struct, RowParser rows, Bytes out) {
+    while (struct.expected() instanceof Field field) {
+      int start = out.size();
+      int at = _parsingContext.hasCurrentIndex() ? after(',', _inputPtr) : _inputPtr;
+      at = after(':', afterName(field.jsonName.asQuotedUTF8(), at));
+      int end = at < 0 || _inputEnd - at < 2 ? -1 : copyPlain(field, at, rows, out);
+      if (end < 0) {
+        return;
+      }
+      struct.addedExpected(start);
+      _parsingContext.expectComma();
+      _inputPtr = end;
+    }
+  }
+
+  /** Passes a mark, and a space after it. Like its fellows, it gives -1 if something else comes. */
+  private int after(char mark, int at) {
+    if (at < 0 || _inputEnd - at < 2 || _inputBuffer[at] != mark) {
+      return -1;
+    }
+    return _inputBuffer[at + 1] == ' ' ? at + 2 : at + 1;
+  }
+
+  private int afterName(byte[] name, int at) {
+    byte[] text = _inputBuffer;
+    int quote = at + 1 + name.length;
+    if (at < 0 || quote >= _inputEnd || text[at] != '"' || text[quote] != '"') {
+      return -1;
+    }
+    return Arrays.equals(name, 0, name.length, text, at + 1, quote) ? quote + 1 : -1;
+  }
+
+  private int copyPlain(Field field, int at, RowParser rows, Bytes out) {
+    byte first = _inputBuffer[at];
+    if (first == '"') {
+      return field.kind == Kind.STRING
+          ? copyString(at + 1, out)
+          : field.kind == Kind.BINARY ? copyBase64(at + 1, out) : -1;
+    } else if (first <= '9') {
+      return copyNumber(field, at, rows, out);
+    }
+    byte[] word = first == 'n' ? NULL : first == 't' ? TRUE : FALSE;
+    int end = at + word.length;
+    if ((first != 'n' && field.kind != Kind.BOOLEAN)
+        || !endsMember(end)
+        || !Arrays.equals(word, 0, word.length, _inputBuffer, at, end)) {
+      return -1;
+    } else if (first != 'n') {
+      out.putByte(first == 't' ? 1 : 0);
+    }
+    return end;
+  }
+
+  private int copyNumber(Field field, int from, RowParser rows, Bytes out) {
+    byte[] text = _inputBuffer;
+    int first = text[from] == '-' ? from + 1 : from;
+    int point = -1;
+    long digits = 0;
+    int at = first;
+    for (int end = _inputEnd; at < end; at++) {
+      char digit = (char) (text[at] - '0');
+      if (digit <= 9) {
+        digits = 10 * digits + digit;
+      } else if (text[at] == '.' && point < 0) {
+        point = at;
+        for (int eight;
+            end - at > 8 && (eight = JsonText.eightDigits(text, at + 1)) >= 0;
+            at += 8) {
+          digits = 100_000_000 * digits + eight;
+        }
+      } else {
+        break;
+      }
+    }
+    int whole = (point < 0 ? at : point) - first;
+    int places = point < 0 ? 0 : at - point - 1;
+    boolean isJson = whole > 0 && (whole == 1 || text[first] != '0') && point != at - 1;
+    if (!isJson || whole + places > PlainValues.SAFE_DIGITS || !endsMember(at)) {
+      return -1;
+    } else if (Values.isFloating(field)) {
+      return PlainValues.quotient(field, first > from, digits, places, out) ? at : -1;
+    } else if (point < 0 && field.typeId == TypeID.TIMESTAMP) {
+      rows.epochTime(field, first > from ? -digits : digits);
+    } else if (point < 0 && (field.typeId == TypeID.LONG || field.typeId == TypeID.INTEGER)) {
+      Values.putInteger(field, first > from ? -digits : digits, out);
+    } else {
+      return -1;
+    }
+    return at;
+  }
+
+  private boolean endsMember(int at) {
+    return at < _inputEnd && (_inputBuffer[at] == ',' || _inputBuffer[at] == '}');
+  }
+
   /**
    * Appends the current string as a value, after which its text cannot be asked for. Whether it is
    * UTF-8 is for the row checker to say.
@@ -75,29 +184,34 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
    * @return false, having changed nothing, if the string must be read in the usual way
    */
   boolean copyString(Bytes out) {
-    if (!_tokenIncomplete) {
-      return false;
-    }
+    return _tokenIncomplete && finishAt(copyString(_inputPtr, out));
+  }
+
+  private boolean finishAt(int end) {
+    _tokenIncomplete = end < 0;
+    _inputPtr = Math.max(_inputPtr, end);
+    return end >= 0;
+  }
+
+  private int copyString(int start, Bytes out) {
     unescaped.truncate(0);
-    int from = _inputPtr;
-    int to = endOfRun(from);
+    int from = start;
+    int to = JsonText.endOfRun(_inputBuffer, from, _inputEnd);
     while (to >= 0 && _inputBuffer[to] == '\\') {
       unescaped.put(_inputBuffer, from, to - from);
       from = to;
       do {
         from = unescape(from);
       } while (from >= 0 && from < _inputEnd && _inputBuffer[from] == '\\');
-      to = from < 0 ? -1 : endOfRun(from);
+      to = from < 0 ? -1 : JsonText.endOfRun(_inputBuffer, from, _inputEnd);
     }
     if (to < 0 || _inputBuffer[to] != '"') {
-      return false;
+      return -1;
     }
     out.putVarint(unescaped.size() + to - from);
     out.put(unescaped, 0, unescaped.size());
     out.put(_inputBuffer, from, to - from);
-    _inputPtr = to + 1;
-    _tokenIncomplete = false;
-    return true;
+    return to + 1;
   }
 
   /** As {@link #copyString}, unless the string may begin with a label of {@link TypedJson}. */
@@ -111,48 +225,23 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
 
   /** As {@link #copyString}, for the base64 of a binary value. */
   boolean copyBase64(Bytes out) {
-    int to = _tokenIncomplete ? endOfRun(_inputPtr) : -1;
+    return _tokenIncomplete && finishAt(copyBase64(_inputPtr, out));
+  }
+
+  private int copyBase64(int from, Bytes out) {
+    int to = JsonText.endOfBase64(_inputBuffer, from, _inputEnd);
     if (to < 0 || _inputBuffer[to] != '"') {
-      return false;
+      return -1;
     }
     ByteBuffer bytes;
     try {
-      bytes = Base64.getDecoder().decode(ByteBuffer.wrap(_inputBuffer, _inputPtr, to - _inputPtr));
+      bytes = Base64.getDecoder().decode(ByteBuffer.wrap(_inputBuffer, from, to - from));
     } catch (IllegalArgumentException _) {
-      return false;
+      return -1;
     }
     out.putVarint(bytes.remaining());
     out.put(bytes.array(), 0, bytes.remaining());
-    _inputPtr = to + 1;
-    _tokenIncomplete = false;
-    return true;
-  }
-
-  /** Where the next quote, backslash or control character is, or -1 if the buffer has none. */
-  private int endOfRun(int from) {
-    byte[] buffer = _inputBuffer;
-    int last = Math.min(_inputEnd - 1, buffer.length - Long.BYTES);
-    int at = from;
-    for (; at <= last; at += Long.BYTES) {
-      long word = (long) LONG.get(buffer, at);
-      long found =
-          below(word, ' ') | below(word ^ '"' * EACH_BYTE, 1) | below(word ^ '\\' * EACH_BYTE, 1);
-      if (found != 0) {
-        int end = at + (Long.numberOfTrailingZeros(found) >>> 3);
-        return end < _inputEnd ? end : -1;
-      }
-    }
-    for (; at < _inputEnd; at++) {
-      if ((buffer[at] & 0xFF) < ' ' || buffer[at] == '"' || buffer[at] == '\\') {
-        return at;
-      }
-    }
-    return -1;
-  }
-
-  /** Sets the top bit of the first byte that is below the limit, and of none before it. */
-  private static long below(long word, int limit) {
-    return (word - limit * EACH_BYTE) & ~word & EACH_BYTE << 7;
+    return to + 1;
   }
 
   /** Appends what the escape at this index stands for, and returns its end, or -1. */

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.rowformat.Bytes;
 import dev.firth.rowformat.Field;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -25,6 +28,21 @@ class PlainValuesTest {
   @ValueSource(strings = {"long", "float", "double", "decimal(12, 4)", "decimal(38, 10)"})
   void whatItTakesIsEncodedAsByTheGeneralRules(String type) {
     compare(type, random -> drawn(random, CHARACTERS, 24));
+  }
+
+  /** Cut to 18 digits, a number that is halfway between two values lies just beside that point. */
+  @ParameterizedTest
+  @ValueSource(strings = {"float", "double"})
+  void numbersNearlyHalfwayBetweenTwoValuesAreRoundedRightly(String type) {
+    compare(
+        type,
+        random -> {
+          double near = Math.scalb(random.nextDouble(1, 2), random.nextInt(58));
+          BigDecimal value = new BigDecimal(type.equals("float") ? (float) near : near);
+          double step = type.equals("float") ? Math.ulp((float) near) : Math.ulp(near);
+          RoundingMode side = random.nextBoolean() ? RoundingMode.UP : RoundingMode.DOWN;
+          return value.add(new BigDecimal(step / 2), new MathContext(18, side)).toPlainString();
+        });
   }
 
   @Test

@@ -11,6 +11,10 @@ import dev.firth.rowformat.Field;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -20,6 +24,7 @@ import org.junit.jupiter.api.Test;
 
 class Utf8JsonParserTest {
   private static final JsonFactory COPYING = new Utf8JsonParser.Factory(RowParser.JSON);
+  private static final String DAMAGE = "0.-+e/:,\"\\ \n{}x\u00e9";
   private static final List<String> GOOD =
       List.of(
           "a",
@@ -77,9 +82,9 @@ class Utf8JsonParserTest {
       }
       byte[] json = text.toString().getBytes(UTF_8);
       int readBytes = random.nextInt(4, 1000);
-      assertThat(outcome(COPYING, json, readBytes))
+      assertThat(outcome(row, COPYING, json, readBytes))
           .as("%s", text)
-          .isEqualTo(outcome(RowParser.JSON, json, readBytes));
+          .isEqualTo(outcome(row, RowParser.JSON, json, readBytes));
     }
   }
 
@@ -105,7 +110,65 @@ class Utf8JsonParserTest {
     }
   }
 
-  private String outcome(JsonFactory factory, byte[] json, int readBytes) {
+  @Test
+  void plainMembersGiveTheRowsAndTheRefusalsOfJacksonsOwnParser() {
+    List<String> types =
+        List.of("int", "long", "float", "double", "timestamp", "boolean", "string", "binary");
+    List<Types.NestedField> columns = new ArrayList<>();
+    for (String type : types) {
+      columns.add(
+          Types.NestedField.optional(columns.size() + 1, type, Types.fromPrimitiveString(type)));
+    }
+    Field all = Field.row(columns, PartitionSpec.unpartitioned());
+    SplittableRandom random = new SplittableRandom(1);
+    int taken = 0;
+    for (int round = 0; round < 20_000; round++) {
+      StringBuilder text = new StringBuilder();
+      for (int line = 0; line < 3; line++) {
+        List<String> members = new ArrayList<>();
+        for (String type : types) {
+          if (random.nextInt(8) > 0) {
+            String like = random.nextInt(100) == 0 ? types.get(random.nextInt(8)) : type;
+            members.add('"' + type + (round % 2 == 0 ? "\":" : "\": ") + valueOf(like, random));
+          }
+        }
+        Collections.rotate(members, round % 3);
+        text.append('{').append(String.join(round % 2 == 0 ? "," : ", ", members)).append("}\n");
+      }
+      if (random.nextBoolean()) {
+        int at = random.nextInt(text.length());
+        int damage = random.nextInt(DAMAGE.length());
+        text.replace(at, at + random.nextInt(2), DAMAGE.substring(damage, damage + 1));
+      }
+      byte[] json = text.toString().getBytes(UTF_8);
+      int readBytes = random.nextInt(4, 5000);
+      String outcome = outcome(all, COPYING, json, readBytes);
+      assertThat(outcome).as("%s", text).isEqualTo(outcome(all, RowParser.JSON, json, readBytes));
+      taken += outcome.contains(" ") ? 0 : 1;
+    }
+    assertThat(taken).isBetween(5_000, 15_000);
+  }
+
+  private static String valueOf(String type, SplittableRandom random) {
+    return switch (random.nextInt(10) == 0 ? "null" : type) {
+      case "int" -> "" + (random.nextInt() >> random.nextInt(32));
+      case "long" -> "" + (random.nextLong() >> random.nextInt(64));
+      case "float", "double" ->
+          BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(20))
+              .toPlainString();
+      case "timestamp" -> "" + random.nextLong(1L << 47, 1L << 56);
+      case "boolean" -> "" + random.nextBoolean();
+      case "string" -> '"' + GOOD.get(random.nextInt(GOOD.size())) + '"';
+      case "binary" -> {
+        byte[] bytes = new byte[random.nextInt(400)];
+        random.nextBytes(bytes);
+        yield '"' + Base64.getEncoder().encodeToString(bytes) + '"';
+      }
+      default -> "null";
+    };
+  }
+
+  private static String outcome(Field row, JsonFactory factory, byte[] json, int readBytes) {
     InputStream slow =
         new ByteArrayInputStream(json) {
           @Override

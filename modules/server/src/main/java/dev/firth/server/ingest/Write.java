@@ -1,8 +1,5 @@
 package dev.firth.server.ingest;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toMap;
-
 import dev.firth.rows.BadRows;
 import dev.firth.rows.BucketRows;
 import dev.firth.rows.StreamLayout;
@@ -43,21 +40,11 @@ public record Write(
   public static Write checked(
       Target target, String id, List<BucketRows> parts, List<BadRows.Row> badRows, Caller caller) {
     requireSize(parts.stream().mapToLong(part -> part.bytes().remaining()).sum());
-    BucketRows all = joined(parts);
-    caller.requireOwnRows(target.schema(), all.bytes(), all.rowCount());
-    return new Write(
-        target, id, all.bucket(), all.rowCount(), all.bytes(), Basis.Claim.NEW, badRows);
-  }
-
-  private static BucketRows joined(List<BucketRows> parts) {
-    if (parts.size() < 2) {
-      return parts.isEmpty() ? new BucketRows(0, 0, ByteBuffer.allocate(0)) : parts.getFirst();
-    }
-    return new BucketRows(
-        SPREAD,
-        parts.stream().mapToInt(BucketRows::rowCount).sum(),
-        requireNonNull(parts.getFirst().order())
-            .join(parts.stream().collect(toMap(BucketRows::bucket, BucketRows::bytes))));
+    ByteBuffer rows = parts.isEmpty() ? ByteBuffer.allocate(0) : BucketRows.joined(parts);
+    int rowCount = parts.stream().mapToInt(BucketRows::rowCount).sum();
+    int bucket = parts.size() > 1 ? SPREAD : parts.isEmpty() ? 0 : parts.getFirst().bucket();
+    caller.requireOwnRows(target.schema(), rows, rowCount);
+    return new Write(target, id, bucket, rowCount, rows, Basis.Claim.NEW, badRows);
   }
 
   /**
