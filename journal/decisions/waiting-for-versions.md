@@ -35,6 +35,7 @@ Bench's readers wait too, and still ask for the metadata file. A wait on a pause
 | Simulated `unread-tables` | 4,353 | 2,100 | 7.9 s |
 | Two real nodes with 50 of `fleet`'s tables | 103 | 59 | 4.4 s |
 | `fleet` on six real nodes, beside 0.5.0 | 887, against 799 | 800, against 2,048 | |
+| The same on a crowded host, where neither kept up | 856 to 884, against 796 to 813 | 928 to 1,040, against 2,064 to 2,177 | |
 
 The simulated ones include a kill and a pause, and time a row to its commit. With polls, a sixth of `fleet` had made 250 gets a second on one node, and 3,000 tables 15,000.
 

@@ -8,6 +8,10 @@ What breaks first beyond the fleet? Each figure is from one run of seed 0, on si
 | `read-tables` | 3,000 busy tables on 16 nodes, each with a reader | A kill, a pause | 8.4 s; 9.3 s | Held |
 | `unread-tables` | The same, a tenth with a reader | The same | 5.4 s; 7.9 s | Held |
 | `next-fifth` | The load of `thousand`, on 60 nodes | A pause, a kill, then six at once | **25 s**; 8.2 s. On a later build **56 s; 10.9 s**. | Missed |
+| Half of `next-fleet` | 2.5 GB/s from 200,000 robots into 1,501 tables, on 150 nodes | None yet | **Over 48 s**; about 8 s | Missed in the warm-up, and stopped |
+| `next-fleet` | 5 GB/s from 400,000 robots into 3,000 tables, on 300 nodes | None yet | 11 s and rising; 7.5 s | Stopped in the warm-up, at 3.1 GB/s |
+
+**So the highest load that held through its faults is 1 GB/s,** with spares to hand. On 60 nodes it held until the last fault.
 
 `next-fifth` took its whole load, and the later build came through the pause and the kill in under 7 s. After the six kills, the hot bucket of one table went from one new owner to the next and never caught up, and that table's gateways waited behind it. The median node was half idle.
 
@@ -24,7 +28,10 @@ What breaks first beyond the fleet? Each figure is from one run of seed 0, on si
 Without the unasked pongs, clients would leave a node that is merely late in reading. So instead **a pong now satisfies a client for 3 s,** and a late node sends one that often. That takes two thirds off both. A node that stops just after a pong is left after 4 s, and not 2 s. Links between nodes are as before, and clients of 0.5.0 may leave a node that is over a second late.
 This final form was not run on 48 nodes. Even the best trial missed the 15 s there, as the slow node stayed full for 35 s without relief, so the scenario now has 60.
 
-**2. Forty busy tables started on 84 of 300 nodes.** That limit keeps spares idle in a large cluster. In `next-fleet` those nodes were full at a third of the load, and rows were 12 s late by the time that the planner had spread them. A cell is now added for every two wide tables, which leaves the fleet's twelve where they were.
+**2. Forty busy tables started on 84 of 300 nodes.** That limit keeps spares idle in a large cluster. In `next-fleet` those nodes were full at a third of the load, and rows were 12 s late by the time that the planner had spread them. A cell is now added for every two wide tables, which leaves the fleet's twelve where they were. With that, 240 nodes were in use from the start, and the cluster took 3.1 GB/s where it had taken 0.3 to 1.7.
+
+**3. Most robots' writes are forwarded, and this is open.** A robot of the next fleet writes less than once a second, to any of a dozen cells or more. At half size, 150,000 writes a second were offered and 125,000 to 175,000 requests forwarded. Robots dialled 26,000 to 56,000 connections a second for the whole minute, and a node with 20,000 open files declines optional ones past 12,000. The cluster took its 2.5 GB/s, with the median node half idle. But a few nodes of the cells with small writes were full of packets, and never caught up.
+Four cores for each node changed little, on 150 nodes or on 75. That proves nothing, as the model gives each direction of a link one core. A slower rise of the load, a higher limit on files, and robots that each write to only a few tables were not tried. The full scenario takes about an hour.
 
 ## What did not matter
 
