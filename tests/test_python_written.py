@@ -57,6 +57,27 @@ def test_a_row_without_its_key_that_was_stored_from_arrow_data_stays_a_duplicate
         assert writer.write({"n": 1}, id="r:1").result().duplicate_rows == 1
 
 
+def test_a_bad_row_that_was_stored_without_its_struct_is_refused_with_advice(
+    cluster: DevCluster, table: str
+) -> None:
+    """Release 0.5.0 left a whole struct out if one member was bad."""
+    pose = pa.struct({"x": pa.int64(), "frame": pa.string()})
+    schema = pa.schema({"robot": pa.string(), "pose": pose})
+    with firth.Client(cluster.url) as client:
+        client.create_table(table, schema, key="robot", properties={"firth.bad-rows": "rescue"})
+        writer = client.writer(table)
+        row = {"robot": "r", "pose": {"x": "far", "frame": "map"}}
+        writer.write(row, id="r:1").result()
+        rescued = next(client.follow(table, "earliest"))
+        as_stored = {name: rescued[name] for name in ("robot", "_bad_row", "_bad_reason")}
+        writer.write(as_stored, id="r:2").result()
+
+        with pytest.raises(firth.FirthError, match="do not send it again"):
+            writer.write(row, id="r:2").result()
+        with pytest.raises(firth.FirthError):
+            writer.flush()
+
+
 def test_a_write_that_was_taken_without_its_null_for_a_dropped_column_stays_a_duplicate(
     cluster: DevCluster, table: str
 ) -> None:

@@ -166,6 +166,20 @@ public final class FirstTries {
         .iterator();
   }
 
+  /** An upgrade can change how a bad row is rescued, and a new ID would then double the write. */
+  private static Receipt explained(Receipt refusal) {
+    if (!(refusal.error() instanceof Receipt.Problem problem)
+        || !refusal.isRefused(ErrorCode.ID_REUSED)) {
+      return refusal;
+    }
+    String advice =
+        " If this repeats a write with bad rows from before an upgrade, it was written: do not send it again.";
+    return Receipt.of(
+        refusal.id(),
+        new Answer.Refusal(
+            ErrorCode.ID_REUSED, problem.message() + advice, refusal.firstSchemaId()));
+  }
+
   /** Has each distinct reading of one write compared with its first try. */
   private final class Search {
     private final Iterator<Function<Sent, Write>> readings;
@@ -185,7 +199,7 @@ public final class FirstTries {
 
     CompletableFuture<Receipt> next() {
       if (!readings.hasNext()) {
-        return completedFuture(refusal);
+        return completedFuture(explained(refusal));
       }
       Function<Sent, Write> reading = readings.next();
       return intake
