@@ -199,6 +199,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 ## Commands, operations and security
 
 - [Keys, revocation and rates](decisions/keys-revocation-and-rates.md)
+- [One migration for the stores of earlier releases](decisions/one-migration.md): what was deleted, moved and left
 - [Rolling upgrades by feature levels](decisions/feature-levels.md): six rules, rounds of restarts, and readiness
 - [What operators see](decisions/what-operators-see.md)
 - [Naming the sender that causes trouble](decisions/naming-senders.md)

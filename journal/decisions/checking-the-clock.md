@@ -37,7 +37,7 @@ The commit "Check the clock against every live peer before a segment" waits for 
 
 | Scenario | Cores, one peer and all | Calls a second | Longest wait of a write |
 |---|---|---|---|
-| `full-survivors`, 6 nodes | 0.8, 0.8 | 238, 310 | |
+| `full-survivors`, 6 nodes | 0.8, 0.8 | 238, 310 | 4.3 s, 4.7 s |
 | `one-kill`, 6 nodes | 1.2, 1.2 | 774, 857 | 4.2 s, 4.8 s |
 | `one-pause`, 6 nodes | 1.1, 1.2 | 804, 880 | 6.0 s, 6.8 s |
 | `gateways-16` | 7.8, 8.2 | 12,780, 13,829 | 1.0 s, 0.9 s |
