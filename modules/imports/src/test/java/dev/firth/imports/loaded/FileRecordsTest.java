@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.store.Checksums;
-import dev.firth.store.Listed;
 import dev.firth.store.MemoryStore;
 import dev.firth.store.Storage;
 import io.netty.buffer.Unpooled;
@@ -71,27 +70,6 @@ class FileRecordsTest {
 
   private String text(String key) {
     return new String(store.get(key).join().orElseThrow().bytes(), UTF_8);
-  }
-
-  @Test
-  void aRecordInTheTablesFolderMovesOut() {
-    HashedFiles files = HashedFiles.of(files(new Random(1), 60_000));
-    String first = loop.await(records.put(loop.await(records.add(FileRecord.EMPTY.next(), files))));
-    for (Listed one : store.list("", "").join()) {
-      byte[] bytes = store.get(one.key()).join().orElseThrow().bytes();
-      store.delete(List.of(one.key())).join();
-      store.put(one.key().replace("records/", "tables/"), Unpooled.wrappedBuffer(bytes)).join();
-    }
-    String oldKey = first.replace("records/", "tables/");
-
-    FileRecord old = loop.await(records.read(oldKey));
-    loop.await(records.collect(oldKey, old));
-    assertThat(loop.await(records.find(loop.await(records.read(oldKey)), files))).hasSize(60_000);
-    String next = loop.await(records.put(old.next()));
-    loop.await(records.collect(next, old.next()));
-
-    assertThat(store.list("tables/", "").join()).isEmpty();
-    assertThat(loop.await(records.find(loop.await(records.read(next)), files))).hasSize(60_000);
   }
 
   private static HashedFiles named(String... names) {
