@@ -617,6 +617,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [A member that had gone kept its partitions while coordinators changed](departed-member-outlived-coordinators.md)
 - [Kafka's search by time was early, and most records had no timestamp](search-by-time-was-not-kafkas.md)
 - [An import's commit was refused for a file that was absent for a moment](renewal-refused-for-a-passing-absence.md)
+- [Two ways to double a write whose ID has no digest](ids-without-digests.md)
 - [A short column of 17-digit decimals was rounded](short-columns-were-rounded.md)
 - [Rows got later Kafka timestamps after an erasure](rows-lost-their-times-in-an-erasure.md)
 - [A member of 1,000 tables failed most of its commits](commits-looked-up-unchanged-tables.md)

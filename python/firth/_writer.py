@@ -240,7 +240,9 @@ def _is_duplicate(comparison: Future[Receipt]) -> bool:
     try:
         return comparison.result().duplicate_rows > 0
     except FirthError as error:
-        if error.code in ("id_reused", "conflict", "not_found", "invalid"):
+        # Without a digest under the ID, these rows may well be in the table.
+        unknown = error.code == "conflict" and "cannot be compared" in str(error)
+        if not unknown and error.code in ("id_reused", "conflict", "not_found", "invalid"):
             return False
         raise
 

@@ -34,7 +34,7 @@ final class OtherForms {
     this.id = id;
   }
 
-  /** Whether the table has these rows under the ID, in any form. It fails if it cannot ask. */
+  /** Whether the table has these rows under the ID, in any form. It fails if it cannot tell. */
   CompletableFuture<Boolean> isWritten(Rows rows) {
     Comparison plain = send(rows);
     return plain
@@ -47,7 +47,8 @@ final class OtherForms {
                   || refusal.code().isMisfit()) {
                 return completedFuture(acks);
               } else if (refusal.code() != ErrorCode.ID_REUSED
-                  && refusal.code() != ErrorCode.CONFLICT) {
+                  && (refusal.code() != ErrorCode.CONFLICT
+                      || refusal.firstSchemaId() == Answer.Refusal.NO_SCHEMA)) {
                 throw new FirthException(refusal.code(), "Write " + id + ": " + refusal.message());
               }
               return rows.source() instanceof RowsBuilder.Values values

@@ -129,6 +129,12 @@ public final class TableWriter {
     return same.stream().map(Waits::result).toList();
   }
 
+  /** As {@link #written}, for one write of any keys. Its rows are always sent. */
+  public boolean isWritten(String id, Rows rows) {
+    requireOwn(rows);
+    return Waits.result(new OtherForms(table, api, outbox, id).isWritten(rows));
+  }
+
   /**
    * Which of these IDs, all of writes that hold this key, have been used by a durable write; in the
    * order given. That write may have had other rows: see {@link #written(Object, Map)}.

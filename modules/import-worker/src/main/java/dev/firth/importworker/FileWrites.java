@@ -65,6 +65,10 @@ public final class FileWrites {
   private TableLayout layout;
   private RowSchema schema;
   private @Nullable EarlierRun earlier;
+
+  /** The first ID of a run of release 0.2.0 or earlier under this name, if the table has it. */
+  private @Nullable String formerId;
+
   private boolean repeating;
   private boolean failed;
   private int writes;
@@ -156,6 +160,11 @@ public final class FileWrites {
     }
     sent.note(prints);
     RowSchema read = trial.columns;
+    if (writer != null && run.usedIds().isEmpty()) {
+      new EarlierRun(client.api(), layout, List.of(writer + ":0"))
+          .usedIds()
+          .forEach(id -> formerId = id);
+    }
     Consumer<List<BucketRows>> sender =
         rows -> send(read == schema ? rows : ByName.convert(read, schema, rows));
     if (trial.kept instanceof List<List<BucketRows>> all) {
@@ -288,9 +297,24 @@ public final class FileWrites {
     count();
     Rows write = rowsOf(layout, rows, null);
     EarlierRun run = requireNonNull(earlier);
+    if (writes == 0 && formerId != null) {
+      requireNoFormerRun(formerId, write);
+    }
     String id = run.id(writes);
     requireSameSoFar(id, write, run.bucketsOf(writes++));
     uncounted.add(table.write(id, write));
+  }
+
+  /** Another program may use the same name, but the IDs of such a run cannot be compared. */
+  private void requireNoFormerRun(String id, Rows first) {
+    try {
+      var _ = table.isWritten(id, first);
+    } catch (FirthException e) {
+      failed = true;
+      throw e.code() == ErrorCode.CONFLICT
+          ? new FirthException(e.code(), e.getMessage() + " Other files need a new --writer", e)
+          : e;
+    }
   }
 
   private static Rows rowsOf(
