@@ -225,6 +225,22 @@ class HealthStoriesTest {
   }
 
   @Stories
+  void anOwnerWhoseLogPutsFailIsReplacedThoughSomeReadsOfItsLogFailToo(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.write(stream);
+    Host old = story.owner(0);
+    int[] reads = {0};
+    story.faults.cutFromStore(Story.at(old, Step.SEGMENT), false, FOREVER);
+    story.faults.cutFromStore(
+        Story.at(old, Step.READ_LOG).and(_ -> reads[0]++ % 3 == 0), false, FOREVER);
+    story.writeFor(stream, 8_000);
+
+    assertThat(story.owner(0)).isNotSameAs(old);
+    story.end();
+  }
+
+  @Stories
   void anOwnerWhoseLogHasAHoleThatItCannotFillIsReplacedInTime(long seed) {
     Story story = new Story(seed, 1);
     Stream stream = story.stream(0);

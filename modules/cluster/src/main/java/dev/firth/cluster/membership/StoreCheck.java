@@ -16,12 +16,11 @@ import java.util.function.Consumer;
  * Finds out whether a slow request means that this node has lost part of the store, though not the
  * part that takes its heartbeats.
  *
- * <p>It reads that key on the heartbeats' own connections, and goes on doing so only if witnesses
- * do not find it slow too. The loss is certain if several heartbeats land while none of those reads
- * is answered, which a full link or a busy node does not cause, and if a witness reads the key
- * before and after that, which trouble in the store itself does not allow. If the witnesses are cut
- * off too, their silence stands in for that. Such a node can finish nothing, so it gives way
- * however many others have.
+ * <p>It reads that key again and again on the heartbeats' own connections. The loss is certain if
+ * several heartbeats land while none of those reads is answered, which a full link or a busy node
+ * does not cause, and if a witness reads the key before and after that, which trouble in the store
+ * itself does not allow. If the witnesses are cut off too, their silence stands in for that. Such a
+ * node can finish nothing, so it gives way however many others have.
  */
 final class StoreCheck {
   /** What witnesses say of a key. */
@@ -40,7 +39,7 @@ final class StoreCheck {
   private CompletableFuture<Void> cleared = Futures.done();
   private long blindMs = Watch.NEVER;
   private boolean looking;
-  private int hanging;
+  private final Set<CompletableFuture<Boolean>> hanging = new HashSet<>();
 
   StoreCheck(
       Context context,
@@ -71,8 +70,10 @@ final class StoreCheck {
       return;
     }
     looking = true;
+    // Reads that still hang for an earlier key must not leave this one a single try.
+    hanging.clear();
     CompletableFuture<Void> answered = new CompletableFuture<>();
-    read(key, answered);
+    keepReading(key, answered);
     List<Member> witnesses = health.witnesses(context.self(), Health.WITNESSES / 2);
     Set<Member> silent = new HashSet<>(witnesses);
     // Most slow requests are only unlucky, and those must not cost any other node a read.
@@ -81,8 +82,9 @@ final class StoreCheck {
             .thenCompose(outrun -> askIf(outrun, key, witnesses, silent))
             .thenCompose(
                 before -> {
-                  if (before != Testimony.NONE) {
-                    keepReading(key, answered);
+                  if (before == Testimony.READABLE) {
+                    // The key may have come back only now, while the earlier reads still hang.
+                    read(key, answered);
                   }
                   return outrun(answered, before == Testimony.NONE ? 0 : patience());
                 })
@@ -110,7 +112,9 @@ final class StoreCheck {
   private void conclude(String key, Testimony testimony, CompletableFuture<Void> answered) {
     if (testimony == Testimony.NONE || answered.isDone() || context.life().over()) {
       answered.complete(null);
-      context.life().after(Timing.TRIP_MS, () -> looking = false);
+      // A process that is slow for everyone should not be read all the time.
+      boolean slow = context.storage().knowsProcesses() && context.storage().isSlow(key);
+      context.life().after(slow ? Timing.HINDERED_MS : Timing.TRIP_MS, () -> looking = false);
     } else if (testimony == Testimony.READABLE) {
       cleared = answered;
       giveWay.accept("other nodes can read " + key + " and it cannot");
@@ -128,17 +132,16 @@ final class StoreCheck {
       read(key, answered);
       context
           .loop()
-          .schedule(Timing.TRIP_MS * Math.max(1, hanging), () -> keepReading(key, answered));
+          .schedule(Timing.TRIP_MS * Math.max(1, hanging.size()), () -> keepReading(key, answered));
     }
   }
 
   private void read(String key, CompletableFuture<Void> answered) {
-    hanging++;
+    CompletableFuture<Boolean> read = heartbeat.reads(key);
+    hanging.add(read);
     var _ =
-        heartbeat
-            .reads(key)
-            .whenComplete((_, _) -> hanging--)
-            .thenApply(read -> read && answered.complete(null));
+        read.whenComplete((_, _) -> hanging.remove(read))
+            .thenApply(found -> found && answered.complete(null));
   }
 
   /** Whether so many heartbeats, at least one, land before a read is answered. */
