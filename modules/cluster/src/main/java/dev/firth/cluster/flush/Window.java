@@ -15,6 +15,11 @@ import java.util.ArrayDeque;
  * the store may only be slow to answer, and then less work would end no sooner.
  */
 final class Window {
+  private static final double MOST_LATENESS = 4;
+
+  /** Lateness falls by 1 in this time, or each lull would put a burst on a link that is full. */
+  private static final long FADE_MS = 2_000;
+
   private record Payment(long atMs, long cost) {}
 
   private final Loop loop;
@@ -23,6 +28,7 @@ final class Window {
   private final ArrayDeque<Payment> payments = new ArrayDeque<>();
   private long paid;
   private double lateness = 1;
+  private long reviewedMs;
 
   /** A window of cost. */
   Window(Loop loop) {
@@ -34,6 +40,7 @@ final class Window {
     this.loop = loop;
     this.spanMs = spanMs;
     this.burst = burst;
+    this.reviewedMs = loop.nowMs();
   }
 
   void pay(long cost) {
@@ -46,7 +53,9 @@ final class Window {
     while (!payments.isEmpty() && nowMs - payments.getFirst().atMs() > spanMs) {
       paid -= payments.removeFirst().cost();
     }
-    lateness = Math.max(1, latenessNow);
+    double faded = lateness - (double) (nowMs - reviewedMs) / FADE_MS;
+    lateness = Math.clamp(Math.max(latenessNow, faded), 1, MOST_LATENESS);
+    reviewedMs = nowMs;
   }
 
   long size() {
