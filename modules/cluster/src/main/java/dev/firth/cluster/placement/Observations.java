@@ -286,6 +286,12 @@ final class Observations {
         node.work() < typical * PRIOR_BUSY / 2
             ? assumed
             : (node.work() + assumed * PRIOR_BUSY) / (node.busy + PRIOR_BUSY);
+    boolean unproven = nowMs - node.startedMs < WARMING_MS;
+    // Much of a node's CPU goes on calls and packets whatever its load, so one with little load
+    // would seem slow, and never be given more.
+    if (!unproven && node.busy < Usage.SHORT_OF_ROOM) {
+      capacity = Math.max(capacity, assumed);
+    }
     // A node without load does work for others, which it would leave to them if it had some.
     double busy = node.load < 1 && !node.full() ? Math.min(node.busy, PRIOR_BUSY) : node.busy;
     return new Survey.Node(
@@ -296,7 +302,7 @@ final class Observations {
         reports(node, nowMs) && nowMs >= node.unsettledUntilMs,
         nowMs - node.orderedMs < Timeouts.HANDOFF_MS,
         node.rush,
-        nowMs - node.startedMs < WARMING_MS,
+        unproven,
         node.trend,
         nowMs - node.neededMs > LULL_MS);
   }

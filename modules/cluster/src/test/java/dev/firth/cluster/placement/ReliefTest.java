@@ -1,0 +1,83 @@
+package dev.firth.cluster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.firth.cluster.Member;
+import dev.firth.cluster.Usage;
+import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A cell of eight with figures like those of small VMs, which are half busy without any load. */
+class ReliefTest {
+  private static final TableRef TABLE = new TableRef(new UUID(1, 2), new TableName("a", "t"));
+  private static final long BUCKET_LOAD = 5_000_000;
+  private static final int[] BUCKETS = {7, 2, 2, 2, 12, 12, 12, 12};
+  private static final double[] BUSY = {0.96, 0.6, 0.6, 0.6, 0.78, 0.78, 0.78, 0.78};
+
+  private final List<Member> members =
+      IntStream.range(0, BUCKETS.length).mapToObj(n -> Model.member("n" + n)).toList();
+  private final Plan plan =
+      new Plan(
+          List.of(new Plan.Cell(members.stream().map(Member::url).toList(), List.of(TABLE.uuid()))),
+          Set.of(),
+          Map.of());
+  private final Observations seen = new Observations(1);
+  private long nowMs;
+
+  @Test
+  void aFullNodeIsRelievedByThoseWithLittleLoad() {
+    reportFor(20_000);
+
+    assertThat(moves())
+        .isNotEmpty()
+        .allMatch(move -> move.from().equals("n0") && Set.of("n1", "n2", "n3").contains(move.to()));
+  }
+
+  @Test
+  void itDoesNotWaitWhileOthersRestAfterTheirMoves() {
+    reportFor(20_000);
+    seen.ordered(List.of(new Packing.Move(new BucketLoad.Key(TABLE, 60), "n7", "n6")), nowMs);
+    reportFor(6_000);
+
+    assertThat(moves()).isNotEmpty();
+  }
+
+  @Test
+  void itRestsAfterItsOwn() {
+    reportFor(20_000);
+    seen.ordered(moves(), nowMs);
+    reportFor(6_000);
+
+    assertThat(moves()).isEmpty();
+  }
+
+  private List<Packing.Move> moves() {
+    return Packing.moves(plan, plan, seen.survey(plan, members, nowMs).orElseThrow());
+  }
+
+  private void reportFor(long ms) {
+    for (long endMs = nowMs + ms; nowMs < endMs; nowMs += Observations.REPORT_MS) {
+      int first = 0;
+      for (int n = 0; n < BUCKETS.length; first += BUCKETS[n++]) {
+        Report.Part part =
+            new Report.Part(
+                TABLE,
+                IntStream.of(BUCKETS).sum(),
+                1,
+                true,
+                IntStream.range(first, first + BUCKETS[n]).boxed().toList(),
+                Collections.nCopies(BUCKETS[n], BUCKET_LOAD));
+        Usage usage = new Usage(BUCKETS[n] * BUCKET_LOAD, BUSY[n]);
+        boolean full = BUSY[n] > Usage.FULL;
+        seen.add(new Report(members.get(n), "", usage, full, false, 0, List.of(part)), nowMs);
+      }
+    }
+  }
+}
