@@ -121,6 +121,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Idempotency keys in the catalog](decisions/idempotency-keys.md)
 - [A commit names its load by a token](decisions/a-token-for-each-load.md)
 - [Views and renames](decisions/views-and-renames.md)
+- [Each key's latest row](decisions/latest-rows.md)
 - [Trino's corrections beside compaction](decisions/trino.md)
 
 ## Compaction, garbage and erasure
