@@ -11,6 +11,7 @@ import dev.firth.sim.faults.Nemesis.Trouble;
 import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Api;
 import dev.firth.sim.load.Stream;
+import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +81,27 @@ class LatestRowsStoriesTest {
   }
 
   @Stories
+  void aReaderGetsARowWithin15SecondsThoughTheirNodeHasDied(long seed) {
+    begin(seed, 3_600_000);
+    assertThat(catalog("GET", TABLE + "__latest", "").ok()).isTrue();
+    Host tender =
+        story.rig.running().stream()
+            .filter(host -> host.node().membership().tends(Story.TABLE.toString()))
+            .findAny()
+            .orElseThrow();
+    long writtenMs = story.world.wallMs();
+    story.write(streams.getFirst());
+
+    story.faults.crash(tender, Story.FOREVER);
+
+    String through = "/metadata/snapshots/0/summary/firth.complete-through-ms";
+    while (catalog("GET", TABLE + "__latest", "").body().at(through).asLong() < writtenMs) {
+      assertThat(story.world.wallMs() - writtenMs).isLessThan(15_000);
+      story.writeFor(streams, 500);
+    }
+  }
+
+  @Stories
   void theyGoWithTheirSource(long seed) {
     begin(seed);
     story.stopReaders();
@@ -92,7 +114,11 @@ class LatestRowsStoriesTest {
   }
 
   private void begin(long seed) {
-    story = new Story(seed, 2, GRACE_MS);
+    begin(seed, GRACE_MS);
+  }
+
+  private void begin(long seed, long graceMs) {
+    story = new Story(seed, 2, graceMs);
     checker = new LatestChecker(story.world, story.rig.store(), Story.TABLE);
     String change =
         """
