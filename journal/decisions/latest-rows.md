@@ -32,12 +32,30 @@ Equality deletes, and files that leave a column to their partition, would need m
 
 ## Measured
 
-MEASURED
+One node of `2g`, the store at 50 to 200 ms and the sender shared three cores of a busy machine, so the rounds got about half a core. There were 400,000 keys with eight columns, and the table took 13.5 MB. Its age is that of `firth.complete-through-ms`, polled four times a second. After each run it equalled Polars's query of the source.
+
+| New rows a second | Median age, s | Greatest age, s | With slices of 131,072 or 262,144 rows |
+|---|---|---|---|
+| 40,000 | 7.4 | 10.2 | 11.9 (and 10.3 in the first form) |
+| 100,000 | | | 17.4 |
+| 200,000 | 8.3, 13.3 | 11.8, **19.6** | 14.7 |
+| 500,000 | 20.1 | **31.5** | 32 to 44 at 400,000 |
+
+A slice decodes its row group from the start, so the last version's group of 400,000 rows was decoded four times. A slice now grows to its row group. That should gain up to 2 s a round, but the runs differ by more. The profile is flat, and four fifths of it is decoding with Parquet's general readers. A busier source needs the columnar decoder of merges, or rounds that are split among nodes.
+
+| Store's latency | Load, s | PyIceberg's scan, s | Polars's scan, s |
+|---|---|---|---|
+| 50 to 200 ms | 0.39 to 0.56 | 0.76 to 0.95 | 0.86 to 1.12 |
+| 20 to 50 ms | 0.09 to 0.17 | 0.28 to 0.35 | 0.30 to 0.41 |
+
+**So a whole read misses one second on the slow store,** where it took 1.1 to 1.7 s. Decoding is 0.04 s of that, and the rest is trips in a row. Reading the two names' heads at once cut the load from 0.68 to 0.44 s. Keeping the snapshot in the head would spare one more trip, and still miss.
+
+At the limit, 400,000 rows of 300 random bytes made 105 MB, which was up to 17.6 s old. With 460,000 the table was withdrawn, and the source went on.
 
 ## Tests
 
 `LatestRowsStoriesTest` compares every version with a query of its source, through all the simulation's kinds of trouble. `LatestRowsTest` does so after random deletes, appends, compactions and changes of schema.
 
-MUTANTS
+Eighty seeds passed. Seven rules were then taken out, two or three at a time: the three for erasures, the token's check, the collector's reach, the search for lost keys, and that a tie goes to the source's file. Tests failed for all but the last, without which a tie only costs a search.
 
-It takes 1,490 lines, where 1,200 were planned. A first form of 1,650 read the three ranking columns with its own visitors, and the origins in a second pass.
+It takes about 1,490 lines, where 1,200 were planned. A first form of 1,650 read the three ranking columns with its own visitors, and the origins in a second pass.

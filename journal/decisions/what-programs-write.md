@@ -65,6 +65,8 @@ Each of two samples was saved again in many ways, 73 as CSV and 51 as JSON.
 
 The rest were changes made on purpose, or values kept as they were typed, such as `(3.5)` as text and a serial date as a number. They showed one fault: a piped line with a new field went to the node as it came, so its `15.01.2027` made it a bad row. It now goes in the standard spelling.
 
+A second pair of samples was saved in 77 and 55 ways, for `firth import`, `firth write FILE` and, as CSV, a pipe into a table that rescues rows. No value changed in silence, and each refusal named its cause. A new table takes `(3.25)`, `3.25-` and full-width digits as text, and a serial date as a number. The pipe rescues those rows, and ends only at a header that it cannot place, or at totals.
+
 ## Where they meet other features
 
 - **Repeats.** Columns are added only for a write ID that is new. A retry is compared in its first try's schema. Kafka's retries are known by the bytes that were sent. A repeat of `firth write` is cut at the same rows after columns have been added.
