@@ -25,7 +25,8 @@ These ran with [the migration](../decisions/one-migration.md) in place.
 | Check | Result |
 |---|---|
 | `audit.upgrade RELEASE:drain` for 0.3.0, 0.4.0 and 0.5.0 | Every check held, on 11,483 to 23,347 rows |
-| The same for 0.1.0 and 0.2.0 | Both first failed, on [a rerun of `firth write`](../bugs/ids-without-digests.md). With the fix, every check held for 0.2.0. |
+| The same for 0.1.0 and 0.2.0 | Both first failed, on [a rerun of `firth write`](../bugs/ids-without-digests.md). With the fix, every check held, on 16,488 and 19,777 rows. |
+| The five kept stores of kills, all at once on three cores | Four held. On 0.5.0's, the audit's first commit got "held up, send it again", which it does not do. Alone, that held too. |
 | 0.5.0's Java and Python spools write while its two nodes are killed and today's start | 2,400 rows, each once. Its `write`, `scan` and `status` worked. |
 
 ## A ticket that collided
