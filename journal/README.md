@@ -59,6 +59,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Writes that wait for no rescue, and versions that wait for no takeover](decisions/failover-without-waiting.md): tails, and reading a silent owner's log. *[Three committers](decisions/three-committers.md) replaced that reading.*
 - [Failures in a row, and full CPUs](decisions/failures-in-a-row.md)
 - [One judge of health](decisions/one-judge-of-health.md): when a node is replaced
+- [Finding a paused node](decisions/finding-a-paused-node.md)
 - [One roster, and watching that widens](decisions/membership.md). *Its watching is partly superseded by [one judge of health](decisions/one-judge-of-health.md).*
 - [A bucket changes hands only when it is finished](decisions/handoff-without-earlier-owners.md). *Superseded by [tails](decisions/failover-without-waiting.md). Its account of fencing still holds.*
 - [Leaving a long rescue to one heir](decisions/long-rescues.md). *Heirs' claims and turns are superseded by [one report](decisions/failures-in-a-row.md).*
@@ -88,7 +89,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Placement by room, and the hot bucket](decisions/placement-by-room.md). *Mostly superseded by [placement by offered load](decisions/placement-by-offered-load.md).*
 - [How many owners a table has](decisions/owners-of-a-table.md). *Mostly superseded by [cells and one planner](decisions/cells-and-one-planner.md).*
 - [Large clusters](decisions/scale.md): what broke on hundreds of machines
-- [The puts of a large cluster](decisions/puts-of-a-large-cluster.md). *Its pace by the cluster's size is superseded by [gathering](decisions/group-commit.md).*
+- [The puts of a large cluster](decisions/puts-of-a-large-cluster.md). *Continued in [gathering](decisions/group-commit.md).*
 - [Cells, and one planner](decisions/cells-and-one-planner.md)
 - [Heirs deal a dead node's buckets, and ask nobody](decisions/dealing-without-a-survey.md)
 - [The planner under pressure](decisions/planner-under-pressure.md): sudden loads, half of the nodes leaving, and 70 machines
@@ -139,7 +140,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 
 - [The S3 client](decisions/s3-client.md): Netty in place of the SDK's client
 - [One budget of requests for each node](decisions/budget-of-requests.md)
-- [Getting round a slow key](decisions/slow-keys.md)
+- [A slow part of the store is sent less](decisions/slow-parts-of-the-store.md)
+- [Getting round a slow key](decisions/slow-keys.md). *A node no longer leaves a slow record.*
 - [Getting round a slow folder of manifests](decisions/slow-metadata-folder.md)
 - [Ceph's gateway, which refuses quoted ETags](decisions/ceph-and-quoted-etags.md)
 - [The stand-in store](decisions/stand-in-store.md)

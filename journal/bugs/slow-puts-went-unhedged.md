@@ -35,14 +35,14 @@ We guessed at owners and heirs that poll for bundles' outcomes. Counting reads b
 
 Those reads now pause for a quarter of the time that they have gone on, until all nodes together make about 25 a second of one record. On the 14 nodes, where that is a pause of only 0.36 s, they fell from 86 to 141 a second to 63 to 97. **It has not run on the 70 machines,** where the pause is 2.6 s, and the simulation did not reproduce the whole collapse.
 
-## Open: hedges to a slow process of the store
+## Hedges to a slow process of the store
 
 In the fifth run, one of the store's 32 machines lost most of its CPU. A hedge goes to the same key, and so to the same process. The budget is earned by the other 31, so it can pay for three copies of each request to the slow one. That breaks the rule that trouble never adds load.
 
-| Option, none of them built | Against it |
+| Option | Against it |
 |---|---|
 | One copy for each request, unless the store is losing requests | It still doubles the slow process's load |
 | Charge more for a copy that loses to its original | Those losses would empty the budget again, and real stragglers would go unhedged |
 | A budget for each process of the store, earned only by its own timely answers | It needs to know a key's process. The stand-in's client does, and S3's does not. There it could go by a key's folder. |
 
-The third is the one to build. It would not get a log past its slow slots, which only fillers do.
+We [built something simpler than the third](../decisions/slow-parts-of-the-store.md): a process that is known to be slow gets no copies.

@@ -62,7 +62,21 @@ An owner still makes about eight puts a second whatever its load, and new tables
 - At first nothing made a segment urgent. A doubling after a takeover makes many trips to the log in a row, and one seed of 60 then kept a write waiting for 15.2 s. With urgent handoffs and no gathering for overdue writes, the longest of the 60 is 12.4 s, against 12.0 s before. The draws had shifted too.
 - Each write drew its own pause before it was proposed again. That cut a stream's backlog in two, and the second half then gathered for 400 ms. A pass over the queue now draws one pause.
 
-## Rules that stay
+## Revised: the log gathers only where it saves much
 
-- A doubling still waits until the table's writers have caught up with earlier handoffs. Cells do not change that, as a table's handoffs all fall in its one cell.
-- A hindered node still gives way only while no more than an eighth of the cluster has been lost. That is a proportion, and a fixed number would be wrong at one size or another.
+A slower acknowledgement by default is no fair price, and release 0.5.0 closed a segment every 60 ms on up to 31 nodes. So we measured the two halves apart, on `gateways-16` with one seed.
+
+| Segments gather for | Bundles | Robots' median | Gateways' median | Puts a second | Cores |
+|---|---|---|---|---|---|
+| 240 ms | 400 ms | 0.35 s | 0.57 s | 259 | 7.7 |
+| **Not at all** | **400 ms** | **0.23 s** | **0.37 s** | 418 | 8.9 |
+| Not at all | 180 ms | 0.23 s | 0.32 s | 419 | 10.4 |
+| Not at all | 100 ms | 0.24 s | 0.30 s | 421 | 11.3 |
+
+The whole price was the log's. The second row is as quick as the build before any gathering, so bundles keep theirs.
+
+A log now gathers for 60 ms for every 16 nodes, up to 240 ms, which is 0.5.0's pace. It also gathers while its node is short of CPU, as senders then do. **That is a rule by the cluster's size again.** We found no other that fits: a node of 64 at a light load sees just what a node of three does. Never gathering would make 70 nodes put about three times as many segments.
+
+64 nodes make 618 puts and use 7.3 cores, as before, with medians of 0.33 and 0.56 s. That is 1.5 times the puts of 16 nodes, and 0.8 times their CPU. **The ratio is met because the 16 became dearer,** and not because the 64 became cheaper.
+
+`fleet` on six nodes never gathers, as each segment is full in 33 ms. Its 90 more puts a second than 0.5.0's match its [segments of 8 MiB](bounded-segments.md), which make 180 puts where 16 MiB made about 100.

@@ -19,12 +19,11 @@
  *       <i>witnesses</i>, all answer and cannot reach it.
  *   <li><b>Hindered,</b> by its own {@code SelfCheck}: it keeps stalling, its puts do not land, or
  *       it has committed nothing for 8 s, while half of its witnesses are well.
- *   <li><b>Cut from part of the store</b> ({@code StoreCheck}), or its own record is on a slow key
- *       ({@code RecordCheck}).
+ *   <li><b>Cut from part of the store</b> that its witnesses can read ({@code StoreCheck}).
  * </ul>
  *
  * <p>A node that is merely full is none of these, nor is any node when all are slow. While the
- * store loses, refuses or throttles requests at random, no other node would do better, so none
+ * store loses, refuses or throttles requests at random, or a part of it is slow, no other node would do better, so none
  * gives way.
  *
  * <p>A replaced node rejoins after a {@code RejoinBackoff}. A node that starts freezes any earlier
