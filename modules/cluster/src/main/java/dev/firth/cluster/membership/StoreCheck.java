@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -39,7 +40,7 @@ final class StoreCheck {
   private CompletableFuture<Void> cleared = Futures.done();
   private long blindMs = Watch.NEVER;
   private boolean looking;
-  private final Set<CompletableFuture<Boolean>> hanging = new HashSet<>();
+  private AtomicInteger hanging = new AtomicInteger();
 
   StoreCheck(
       Context context,
@@ -71,7 +72,7 @@ final class StoreCheck {
     }
     looking = true;
     // Reads that still hang for an earlier key must not leave this one a single try.
-    hanging.clear();
+    hanging = new AtomicInteger();
     CompletableFuture<Void> answered = new CompletableFuture<>();
     keepReading(key, answered);
     List<Member> witnesses = health.witnesses(context.self(), Health.WITNESSES / 2);
@@ -132,16 +133,18 @@ final class StoreCheck {
       read(key, answered);
       context
           .loop()
-          .schedule(Timing.TRIP_MS * Math.max(1, hanging.size()), () -> keepReading(key, answered));
+          .schedule(Timing.TRIP_MS * Math.max(1, hanging.get()), () -> keepReading(key, answered));
     }
   }
 
   private void read(String key, CompletableFuture<Void> answered) {
-    CompletableFuture<Boolean> read = heartbeat.reads(key);
-    hanging.add(read);
+    AtomicInteger count = hanging;
+    count.incrementAndGet();
     var _ =
-        read.whenComplete((_, _) -> hanging.remove(read))
-            .thenApply(found -> found && answered.complete(null));
+        heartbeat
+            .reads(key)
+            .whenComplete((_, _) -> count.decrementAndGet())
+            .thenApply(read -> read && answered.complete(null));
   }
 
   /** Whether so many heartbeats, at least one, land before a read is answered. */

@@ -23,8 +23,8 @@
  * </ul>
  *
  * <p>A node that is merely full is none of these, nor is any node when all are slow. While the
- * store loses, refuses or throttles requests at random, or a part of it is slow, no other node would do better, so none
- * gives way.
+ * store loses, refuses or throttles requests at random, or a part of it is slow, no other node
+ * would do better, so none gives way.
  *
  * <p>A replaced node rejoins after a {@code RejoinBackoff}. A node that starts freezes any earlier
  * process at its address.
