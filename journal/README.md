@@ -74,6 +74,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 ## Flow control and memory
 
 - [One flow controller](decisions/one-flow-controller.md): a window on unflushed rows. *Its asks were reworked in [cheaper when full](decisions/cheaper-when-full.md).*
+- [A window that never shuts](decisions/a-window-that-never-shuts.md): four ways in which an idle node refused writes
 - [One budget for the heap](decisions/one-heap-budget.md): limits that overlap, and a sum that must fit
 - [Senders ask for room, and leave only silent nodes](decisions/asking-for-room.md)
 - [A full node must get cheaper for each write](decisions/cheaper-when-full.md)

@@ -53,7 +53,7 @@ We did not build the eviction of a very slow node from its cell. In the first ru
 
 ## Shrinking misses the 15 s
 
-Two seeds of `grow-and-shrink` were too few. Of seeds 0 to 15, seven miss the 15 s, and only five meet the 3 s. Rows are visible within 7.3 s in all. **This is open,** and `ResizingTest` expects it to fail.
+Two seeds of `grow-and-shrink` were too few. Of seeds 0 to 15, seven miss the 15 s, and only five meet the 3 s. Rows are visible within 7.3 s in all. The cause was [found later](../bugs/shared-flushes-kept-nodes-behind.md).
 
 | Version | Longest wait in seeds 0 to 7, in seconds | In seeds 8 and up | Over 15 s |
 |---|---|---|---|

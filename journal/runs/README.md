@@ -76,6 +76,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 ## Whole-system runs and releases
 
 - [`fleet-kill` and `fleet` against 0.5.0](fleet-kill-beside-0.5.md)
+- [`fleet-kill` against 0.5.0, on a crowded host](fleet-kill-on-a-crowded-host.md)
 - [The baseline](baseline.md)
 - [The speed of release 0.1](figures-0.1-speed.md)
 - [Release 0.1 under faults](figures-0.1-faults.md)

@@ -100,17 +100,6 @@ final class Line {
     return waiters.ceiling(new Waiter(this, -1, nowMs - Timeouts.HANDOFF_MS, null, null, _ -> {}));
   }
 
-  /** The cost of all that its senders are waiting to send. */
-  long cost() {
-    return waiters.stream()
-        .mapToLong(
-            w ->
-                w.ask == null
-                    ? w.memoryBytes
-                    : w.ask.bytes() + (long) w.ask.shares() * FlowLimits.SHARE_COST)
-        .sum();
-  }
-
   /** Whether it has not been empty for a while. Every ask stands in line for a moment. */
   boolean crowded(long nowMs) {
     return !isEmpty() && nowMs - formedMs > FlowLimits.TURN_MS;

@@ -93,6 +93,12 @@ class BacklogTest {
     log.append(TABLE, TINY, 1, 0, Digest.NONE, 0);
     pass(2 * FlowLimits.LOG_MS);
     assertThat(backlog.room()).isBetween(31 * MB, 33 * MB);
+
+    store.release();
+    pass(500);
+    assertThat(backlog.room()).as("it opens gradually").isBetween(33 * MB, 40 * MB);
+    pass(2_000);
+    assertThat(backlog.room()).isEqualTo(64 * MB);
   }
 
   @Test

@@ -289,6 +289,22 @@ class AdmissionTest {
   }
 
   @Test
+  void aBucketWhoseSharesCannotBeJudgedYetGrantsNoMore() {
+    setRoom(32 * MB);
+    bucket.holdId("a" + Home.suffix(0));
+    IntStream.range(0, 2_501).forEach(_ -> send("a", null));
+    ask(bucket, "sender", 0);
+    loop.advance(200);
+    assertThat(granted).isEmpty();
+
+    bucket.releaseId("a" + Home.suffix(0));
+    loop.advance(200);
+
+    assertThat(granted.get("sender")).isPositive();
+    assertThat(refused).isEmpty();
+  }
+
+  @Test
   void nothingWaitsForABucketThatIsLeaving() {
     send("a", null);
     ask(bucket, "sender", 0);
