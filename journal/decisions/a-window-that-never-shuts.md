@@ -68,6 +68,15 @@ None of these helped `sudden-load`:
 
 The first placement is blind, and a swamped node shows only what it accepts. That is open.
 
+## At the end
+
+| Scenario | Result |
+|---|---|
+| `grow-and-shrink`, seeds 0 to 15 | 1.4 to 2.4 s in fifteen, and **4.0 s** in seed 10, where the aim is 3 s. It was not run on real processes. |
+| `cold-start`, seed 0 | 14.6 s |
+| `crowded-hosts`, seed 0 | 6.5 s, and other writes' p99 is 3.0 s. Both miss its limits of 5 and 1.5 s. Earlier builds took 2.1 to 7.2 s. |
+| `slow-owner`, seed 0 | Other owners' robots still wait 1.6 s, where the aim is 1 s. Their offsets follow a bundle that waits for the slow log. |
+
 ## Overload
 
 At twice the capacity for a minute, six nodes took 333 MB/s in the first ten seconds and 420 in the best, as larger batches are cheaper. They stayed 98% busy, and caught up by themselves. But quiet tables' p99 is 3.0 s, where it was 2.3, and the aim of 1 s is **missed**.
