@@ -15,6 +15,8 @@ What breaks first beyond the fleet? Each figure is from one run of seed 0, on si
 
 `next-fifth` took its whole load, and the later build came through the pause and the kill in under 7 s. After the six kills, the hot bucket of one table went from one new owner to the next and never caught up, and that table's gateways waited behind it. The median node was half idle.
 
+One run on real processes had 450 of those busy tables on three nodes, all on four cores, with a kill and a pause. Every promise held: a write waited 7.1 s at most, and a row 7.8 s. It made 794 puts a second. The nodes were short of cores, so bench does not count its figures.
+
 ## What broke first
 
 **1. A full node's connections kept it full.** On 48 nodes, `next-fifth` collapsed with no fault. The slowest node of a cell fell behind, with up to 12,000 connections. Each waiting robot then pinged it every second, and it sent every connection a pong every second, since it was reading late. The kernel's work for those took more than a core.
@@ -26,7 +28,13 @@ What breaks first beyond the fleet? Each figure is from one run of seed 0, on si
 | That, and no pongs unasked | 45,000 to 52,000 | 513 to 1,208 |
 
 Without the unasked pongs, clients would leave a node that is merely late in reading. So instead **a pong now satisfies a client for 3 s,** and a late node sends one that often. That takes two thirds off both. A node that stops just after a pong is left after 4 s, and not 2 s. Links between nodes are as before, and clients of 0.5.0 may leave a node that is over a second late.
-This final form was not run on 48 nodes. Even the best trial missed the 15 s there, as the slow node stayed full for 35 s without relief, so the scenario now has 60.
+
+| That change alone, on a later build, in two seeds | Pings a second | MB/s of 1,000 | Robots' longest wait |
+|---|---|---|---|
+| A pong counts for 1 s | 125,000; 123,000 | 637; 686 | 44 s; 37 s |
+| For 3 s | 43,000; 18,000 | 836; 987 | 27 s; 10 s |
+
+These cover the 37 s after the load has risen. Gateways still waited 24 to 42 s, as a slow node stays full without relief, so the scenario now has 60 nodes.
 
 **2. Forty busy tables started on 84 of 300 nodes.** That limit keeps spares idle in a large cluster. In `next-fleet` those nodes were full at a third of the load, and rows were 12 s late by the time that the planner had spread them. A cell is now added for every two wide tables, which leaves the fleet's twelve where they were. With that, 240 nodes were in use from the start, and the cluster took 3.1 GB/s where it had taken 0.3 to 1.7.
 
