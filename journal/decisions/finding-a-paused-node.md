@@ -9,7 +9,7 @@
 | Before | 1.50 to 2.30 s, median 1.89 | Fenced nobody |
 | After | 1.36 to 1.65 s, median 1.50 | Fenced nobody |
 
-In `one-pause` the longest wait of seed 0 fell from 6.1 to 5.8 s, and two more seeds gave 5.4 and 5.3 s. **The goal of 5 s was still missed.** A shorter silence would meet it, but the machines of the large runs stall for up to a second, so we did not try that.
+In `one-pause` the longest wait of seed 0 fell from 6.1 to 5.8 s, and two more seeds gave 5.4 and 5.3 s. With later changes, six seeds gave 6.8, 7.0, 5.4, 4.5, 5.8 and 5.7 s. **The goal of 5 s is missed.** In the worst, the freeze came after 1.6 s, and an heir with a full CPU then took 2.9 s. A shorter silence would help, but the machines of the large runs stall for up to a second, so we did not try that.
 
 ## Rules that went
 

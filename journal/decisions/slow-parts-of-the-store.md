@@ -28,6 +28,8 @@ Only the stand-in says which process holds a key. On any other store the mark is
 | A heartbeat | The node stopped acknowledging, sent up to 30 reads, and rejoined | It goes on while other requests are answered. Heirs that find the key slow too leave it alone. |
 | A stuck put | The node gave way if its witnesses were well | They must also read that key promptly |
 
+Flushes now save up 64 MB of copies, since 24 could not pay for one file. On 70 machines, single uploads had taken 9 s. The price is up to 128 MB of useless copies on a link that suddenly fills, where one upload then took 12.6 s.
+
 No stored format changed, nor did the fence. The seal stops acknowledgements, and the record never did.
 
 ## What each step gained
