@@ -123,10 +123,13 @@ final class CoordinatorStoriesTest {
     story.faults.hold(request -> Step.of(request) == Step.CLAIM, 5_000);
     story.faults.crash(others.get(0), FOREVER);
 
+    WholeWrite.post(streams(story), "shows that the owner has gone");
+    story.world.run(500);
+
     List<Answer> answers = new ArrayList<>();
     // Each goes to a node that is drawn at random, and may be dead.
     IntStream.range(0, 5).forEach(_ -> gateway.getFirst().patient().repeat(first, answers::add));
-    story.world.run(4_500);
+    story.world.run(4_000);
     story.faults.crash(others.get(1), FOREVER);
     story.world.run(3_000);
 
