@@ -65,6 +65,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Leaving a long rescue to one heir](decisions/long-rescues.md). *Heirs' claims and turns are superseded by [one report](decisions/failures-in-a-row.md).*
 - [The trips in a handoff](decisions/trips-in-a-handoff.md). *Partly superseded by [tails](decisions/failover-without-waiting.md).*
 - [A planned move hands over a tail](decisions/moves-with-tails.md): and waits for no commit
+- [Chains of faults](decisions/chains-of-faults.md): why a write of many keys needs a window between takeovers, and how those were widened
 - [Where a takeover's time goes](decisions/steps-of-a-takeover.md): its floor in trips, and the work that nobody needed
 - [A node that inherits 1,500 tables](decisions/takeover-of-many-tables.md)
 - [Cuts that leave everyone alive](decisions/partial-cuts.md): network partitions, and messages through the store

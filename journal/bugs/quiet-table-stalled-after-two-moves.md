@@ -12,4 +12,4 @@ The seeds had found the same split under the earlier succession, and I had mende
 
 **Tests.** `MoveStoriesTest.aQuietTableThatMovesTwiceCommits` failed in all three seeds on nine nodes, and had passed on three. `QuietMovesSeedsTest` moves quiet tables amid slow uploads and failures. Before the fix 10 of 24 seeds stalled, and after it none of 260.
 
-A new offer still restarts the 4 s. No seed shows harm from that now.
+A new offer still restarted the 4 s, until [later](../decisions/chains-of-faults.md).

@@ -1,5 +1,7 @@
 # Heirs deal a dead node's buckets, and ask nobody
 
+*Heirs have since come to ask which nodes are [still there](chains-of-faults.md), though not for their room.*
+
 ## The problem
 
 A dead node's first heir asked other nodes how much room they had, and left out any that took over 0.4 s. In a small cluster most nodes are heirs, and are busy reading the dead log just then. The one that answered got everything.
