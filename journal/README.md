@@ -26,6 +26,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A log for each node, or for each bucket](decisions/log-per-node.md): one for each node, with both built and measured
 - [Where a node's CPU goes, and what moved it](decisions/hot-path.md): profiles of the write path, pass by pass
 - [The compiler's limits](decisions/compiler-limits.md): no setting wins on both large and cold nodes
+- [What cells had cost in CPU](decisions/cpu-after-cells.md): robots dialled when nodes were full, and the rest is flat
 - [Reading connections in step with the log](decisions/reading-in-step-with-the-log.md): socket reads are batched to the log's rhythm
 - [The cost of the calm path](decisions/calm-path.md): winning back what flow control, cuts and digests cost
 - [Threads' priorities on a large machine](decisions/priorities-on-a-large-machine.md)

@@ -12,7 +12,7 @@ A client keeps a count for each bucket, which fades over two minutes. A write co
 
 - **The count is by bucket, and not by node.** With a memory of minutes, a dead owner would otherwise stay the best choice for that long.
 - **The extra connections are optional,** so a node declines them when three quarters full, and closes them when full. A former first connection is closed and opened again as optional. A refusal used to stop all of a client's optional dials for a minute, and now stops only those to that node.
-- A grant, an `unavailable` or a forwarder's request still gets an owner a connection whatever its share, for 15 s.
+- A grant, an `unavailable` or a forwarder's request still gets an owner a connection whatever its share, for 15 s. The forwarder's request [was later dropped](cpu-after-cells.md#the-connections).
 
 ## The rules that were tried
 
