@@ -4,7 +4,7 @@
 
 `fleet` took [105 MB/s for each node core](../runs/fleet-kill-beside-0.5.md), against 114 in 0.5.0. Its robots held 60,000 connections in place of 40,000, and the `background`, `store`, `io` and compiler threads all took more. The goals were 1.3 times 0.5.0's figure, and 1.4 times with gateways.
 
-**The connections are explained and gone. Nothing else gave more than a few per cent, so both goals are missed.** [The timed runs](../runs/fleet-after-stray-dials.md) have the totals.
+**The connections are explained, and mostly gone. Nothing else gave more than a few per cent, so both goals are missed.** [The timed runs](../runs/fleet-after-stray-dials.md) have the totals.
 
 Unless a figure says otherwise, it is from one pair of builds that ran at the same time on five cores of a crowded machine. Pairs that fell behind are left out.
 
@@ -15,11 +15,11 @@ There were two causes, and the first that we found was the smaller.
 | Cause | Remedy | Connections on six nodes |
 |---|---|---|
 | A robot sends 1.5 to 3% of its writes to each of five nodes, for its quiet tables. That is about the 3% which earns a connection, and above the 1% which keeps one. | An owner also needs a twelfth of what the busiest owner gets. In seven cells the 3% still decides. | **Still 60,000** |
-| A full node's acks ask the sender to connect to the owner. In 0.5.0 a client did so for an owner that had two writes in about 5 s. With [cells](connections-to-cells.md) its memory became two minutes, so nearly every owner qualified. Such a connection spared about one write, closed after 15 s, and was opened again. | The Java client ignores the request. Every owner that matters already has a connection. Nodes still send it, as 0.5.0's client depends on it. | See the timed runs |
+| A full node's acks ask the sender to connect to the owner. In 0.5.0 a client did so for an owner that had two writes in about 5 s. With [cells](connections-to-cells.md) its memory became two minutes, so nearly every owner qualified. Such a connection spared about one write, closed after 15 s, and was opened again. | The Java client ignores the request. Every owner that matters already has a connection. Nodes still send it, as 0.5.0's client depends on it. | 46,000 |
 
 So a busy node made its clients dial, which is load that trouble adds. It showed only on a full machine: with cores to spare, a sixth of `fleet` on one node has no such acks.
 
-**`background` was no regression.** It follows the bytes that happen to be merged in the timed 30 s. 0.5.0 took 0.57 cores in two runs, and the new build 0.36 and 0.78, while they merged 29, 43, 15 and 51 MB/s. We had suspected the import's checks, which have not changed, and smaller flushes. Both builds flush the same number of files.
+**`background` seems to have been no regression.** It roughly follows the bytes that happen to be merged in the timed 30 s. In five turns 0.5.0 took 0.46 to 0.74 cores and merged 29 to 43 MB/s. The new build took 0.36 to 0.78 and merged 15 to 58. We had suspected the import's checks, which have not changed, and smaller flushes. Both builds flush about as many files.
 
 ## The profile
 
@@ -68,6 +68,6 @@ That thread already takes 0.12 cores at 0.4 MB/s a node, and 0.17 at 21 MB/s. Te
 | Option | Expected |
 |---|---|
 | Probes in binary, which leave out a record that the caller has | A tenth of a lightly loaded protocol thread |
-| Coordinators' rows off the heap | With a backlog of gateways' writes, the nodes' collectors took 1.6 cores. Without one they take 0.2. The rows have five holders, so a wrong count would corrupt them. |
+| Coordinators' rows off the heap | With a backlog of gateways' writes, the nodes' collectors took 1.6 to 2.0 cores. Without one they take 0.2. The rows have five holders, so a wrong count would corrupt them. |
 | Peers' rows read and written off the protocol thread | An eighth of that thread with gateways on six nodes, where it is the first thread to fill |
 | Dealing out rows a column at a time | 2% of a node |

@@ -75,6 +75,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 
 ## Whole-system runs and releases
 
+- [`fleet` and `fleet-gateways` against 0.5.0, once robots stopped dialling](fleet-after-stray-dials.md)
 - [`fleet-kill` and `fleet` against 0.5.0](fleet-kill-beside-0.5.md)
 - [`fleet-kill` against 0.5.0, on a crowded host](fleet-kill-on-a-crowded-host.md)
 - [The baseline](baseline.md)
