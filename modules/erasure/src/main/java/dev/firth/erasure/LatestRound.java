@@ -198,7 +198,13 @@ final class LatestRound {
               && FileEraser.isEngines(context, table, input.source.live().file())) {
             Set<Integer> ids = FileEraser.constants(table, input.source.live().file()).keySet();
             ids.removeIf(id -> table.schema().findField(id) == null);
-            if (LatestWriter.select(table, file, ids::contains).leaves().size() < ids.size()) {
+            FileFields.Selection stored =
+                FileFields.select(
+                    file.schema(),
+                    List.of(table.schema()),
+                    FileFields.mappingOf(table),
+                    ids::contains);
+            if (stored.leaves().size() < ids.size()) {
               throw new Misfit("it lacks a column that it is partitioned by");
             }
           }

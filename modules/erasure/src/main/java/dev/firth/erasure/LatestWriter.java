@@ -22,9 +22,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
@@ -76,6 +77,7 @@ final class LatestWriter {
   private final Loop loop;
   private final Definition table;
   private final LongConsumer charge;
+  private final List<Schema> copied;
 
   /** For each lane, its row groups by their schemas. */
   private final List<Map<List<SchemaElement>, Group>> lanes = new ArrayList<>();
@@ -85,15 +87,27 @@ final class LatestWriter {
     this.loop = loop;
     this.table = table;
     this.charge = charge;
+    this.copied = withDroppedMembers(table);
     while (lanes.size() < laneCount) {
       lanes.add(new LinkedHashMap<>());
     }
   }
 
-  /** Those of a file's columns that the table has now. */
-  static FileFields.Selection select(Definition table, ParquetObject file, IntPredicate ids) {
-    return FileFields.select(
-        file.schema(), List.of(table.schema()), FileFields.mappingOf(table), ids);
+  /**
+   * The table's schema, and then the earlier forms of its nested columns. Dropped members may be
+   * all that tells in a file whether a struct is null, or how long a list is.
+   */
+  private static List<Schema> withDroppedMembers(Definition table) {
+    Predicate<Types.NestedField> nested =
+        column ->
+            column.type().isNestedType() && table.schema().findField(column.fieldId()) != null;
+    Stream<Schema> earlier =
+        table.schemas().values().stream()
+            .sorted(Comparator.comparingInt(Schema::schemaId).reversed())
+            .map(schema -> schema.columns().stream().filter(nested).toList())
+            .distinct()
+            .map(Schema::new);
+    return Stream.concat(Stream.of(table.schema()), earlier).toList();
   }
 
   /** A lane must copy from one file at a time. */
@@ -122,7 +136,8 @@ final class LatestWriter {
   }
 
   private List<ChunkValues> copiers(int lane, ParquetObject file, List<Winner> rows) {
-    FileFields.Selection selection = select(table, file, _ -> true);
+    FileFields.Selection selection =
+        FileFields.select(file.schema(), copied, FileFields.mappingOf(table), _ -> true);
     List<StandardColumn> columns = selection.schema().columns();
     Group target =
         lanes

@@ -246,6 +246,23 @@ class LatestRowsTest {
   }
 
   @Test
+  void aListKeepsItsLengthWhenAllItsOldFieldsAreDropped() {
+    begin("n");
+    Types.StructType stop =
+        Types.StructType.of(Types.NestedField.optional(2, "x", Types.IntegerType.get()));
+    source.table().updateSchema().addColumn("stops", Types.ListType.ofOptional(1, stop)).commit();
+    write("{'robot': 1, 'n': 1, 'stops': [{'x': 1}, {'x': 2}]}");
+    source.table().updateSchema().addColumn("stops", "y", Types.StringType.get()).commit();
+    source.table().updateSchema().deleteColumn("stops.x").commit();
+    write("{'robot': 2, 'n': 1}");
+
+    assertEqualsQuery();
+    assertThat(latest.rows())
+        .filteredOn(row -> row.getField("stops") instanceof List<?> stops && stops.size() == 2)
+        .hasSize(1);
+  }
+
+  @Test
   void anErasedRowIsNeverServedOnceItsErasureIsSealedAndLeavesTheStore() {
     begin("n");
     write("{'robot': 1, 'n': 1, 'note': 'older'}", "{'robot': 1, 'n': 2, 'note': 'secret'}");
