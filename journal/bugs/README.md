@@ -208,6 +208,8 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 
 - [The collector fell behind, and the store kept growing](collector-fell-behind.md)
 - [An erasure passed over rescued fields](erasure-passed-over-rescued-fields.md)
+- [An erasure missed a rescued field with a space before its colon](erasure-missed-a-spaced-field.md)
+- [The latest rows lost a list whose old fields were dropped](latest-rows-lost-a-list.md)
 - [One table's collector deleted files that another had added](borrowed-files-deleted.md)
 - [A step of a node's clock cut the grace period short](clock-step-cut-grace.md)
 - [An erasure left a partition's value on the store](erase-left-partition-values.md)

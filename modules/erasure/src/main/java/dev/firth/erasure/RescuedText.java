@@ -29,10 +29,10 @@ final class RescuedText {
   private final List<Field> fields;
 
   /** How a term's field looks among rescued ones, under any name that its column has had. */
-  private record Field(List<String> keys, List<Pattern> values) {
+  private record Field(List<Pattern> keys, List<Pattern> values) {
     boolean isIn(String json) {
       String lower = json.toLowerCase(Locale.ROOT);
-      return keys.stream().anyMatch(lower::contains) && hasAll(json, values);
+      return keys.stream().anyMatch(key -> key.matcher(lower).find()) && hasAll(json, values);
     }
   }
 
@@ -45,14 +45,15 @@ final class RescuedText {
             .toList();
   }
 
-  /** Without the opening quote, since a key is a whole path. */
-  private static List<String> keys(Collection<Schema> schemas, Conditions.Term term) {
+  /** Without the opening quote, since a key is a whole path. Nested ones keep their spacing. */
+  private static List<Pattern> keys(Collection<Schema> schemas, Conditions.Term term) {
     return schemas.stream()
         .map(schema -> schema.findField(term.fieldId()))
         .filter(Objects::nonNull)
-        .map(field -> new String(Json.write(field.name()), UTF_8).substring(1) + ":")
+        .map(field -> new String(Json.write(field.name()), UTF_8).substring(1))
         .map(key -> key.toLowerCase(Locale.ROOT))
         .distinct()
+        .map(key -> Pattern.compile(Pattern.quote(key) + "\\s*:"))
         .toList();
   }
 

@@ -113,6 +113,19 @@ class ErasureTest {
     assertThat(engine.numbers()).containsExactly(1, 2);
   }
 
+  @Test
+  void soIsOneWhoseSenderPutsASpaceBeforeEachColon() throws IOException {
+    Engine engine = new Engine(node, "firth.unknown-fields", "rescue");
+    node.write(OneNode.SELF, "{'n' : 0, 'robot' : 1, 'owner' : {'mail' : '" + SECRET + "'}}");
+    Types.NestedField mail = Types.NestedField.optional(1, "mail", Types.StringType.get());
+    engine.table().updateSchema().addColumn("owner", Types.StructType.of(mail)).commit();
+
+    call("PUT", "e", "{'where': ['owner.mail=" + SECRET + "']}");
+    node.loop.advance(5 * GRACE_MS);
+
+    assertThat(call("GET", "e", "").path("obstacles").toString()).contains("1 rescued row");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aDamagedEarlierVersionLeavesNoRowBehind(boolean lost) throws IOException {
