@@ -56,15 +56,6 @@ public final class JsonText {
     return end < 0 ? endOfRun(buffer, at, to) : end;
   }
 
-  /** The number that eight bytes spell, or -1. It joins them in pairs, then fours, then all. */
-  public static int eightDigits(byte[] text, int at) {
-    long ones = (long) LONG.get(text, at) - '0' * EACH_BYTE;
-    long twos = (10 * ones + (ones >>> 8)) & 0x00FF00FF00FF00FFL;
-    long fours = (100 * twos + (twos >>> 16)) & 0x0000FFFF0000FFFFL;
-    long overNine = (ones | (ones + (0x7F - 9) * EACH_BYTE)) & EACH_BYTE << 7;
-    return overNine != 0 ? -1 : (int) (10_000 * fours + (fours >>> 32));
-  }
-
   /** Sets the top bit of the first byte that is below the limit, and of none before it. */
   private static long below(long word, int limit) {
     return (word - limit * EACH_BYTE) & ~word & EACH_BYTE << 7;

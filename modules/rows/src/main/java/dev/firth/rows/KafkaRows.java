@@ -18,13 +18,13 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a write from a batch of Kafka records. Each record becomes exactly one row. */
@@ -42,7 +42,6 @@ public final class KafkaRows implements SentRow<RuntimeException> {
   /** A column that is filled from a part of the record other than the fields of its JSON. */
   private record Part(int column, BooleanSupplier isPresent, Consumer<Bytes> encoder) {}
 
-  private static final Comparator<Part> BY_COLUMN = Comparator.comparingInt(Part::column);
   private static final String NOT_JSON_ADVICE =
       "A table with firth.kafka.value=raw takes any bytes, and one with firth.bad-rows=rescue keeps such records";
 
@@ -81,9 +80,11 @@ public final class KafkaRows implements SentRow<RuntimeException> {
         schema.rules().hasRawValues()
             ? null
             : new JsonRow(columns, out, schema.times(), conversion.unknownFields());
-    parts = new ArrayList<>(allParts());
-    parts.removeIf(part -> part.column() < 0);
-    parts.sort(BY_COLUMN);
+    parts =
+        allParts()
+            .filter(part -> part.column() >= 0)
+            .sorted(Comparator.comparingInt(Part::column))
+            .toList();
   }
 
   /** The rows stay together, whatever their keys, and take about {@code expectedBytes}. */
@@ -203,8 +204,8 @@ public final class KafkaRows implements SentRow<RuntimeException> {
         : new byte[0];
   }
 
-  private List<Part> allParts() {
-    return List.of(
+  private Stream<Part> allParts() {
+    return Stream.of(
         part(KafkaColumns.KEY, () -> record.key() != null, to -> putCounted(record.key(), to)),
         part(
             KafkaColumns.VALUE, () -> record.value() != null, to -> putCounted(record.value(), to)),

@@ -4,6 +4,7 @@ import dev.firth.runtime.MemoryUse.Kind;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -117,11 +118,10 @@ public final class HeapBudget {
   }
 
   private long used(Kind kind) {
-    long sum = 0;
-    for (MemoryUse use : MemoryUse.values()) {
-      sum += use.kind() == kind ? used(use) : 0;
-    }
-    return sum;
+    return Arrays.stream(MemoryUse.values())
+        .filter(use -> use.kind() == kind)
+        .mapToLong(this::used)
+        .sum();
   }
 
   public synchronized long used(MemoryUse use) {

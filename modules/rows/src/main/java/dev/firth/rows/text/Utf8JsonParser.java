@@ -147,11 +147,6 @@ public final class Utf8JsonParser extends UTF8StreamJsonParser {
         digits = 10 * digits + digit;
       } else if (text[at] == '.' && point < 0) {
         point = at;
-        for (int eight;
-            end - at > 8 && (eight = JsonText.eightDigits(text, at + 1)) >= 0;
-            at += 8) {
-          digits = 100_000_000 * digits + eight;
-        }
       } else {
         break;
       }
