@@ -187,6 +187,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Cheaper writes from Python](decisions/python-writes-by-column.md)
 - [The Python client takes a burst of writes in turns](decisions/turns-of-the-python-pipeline.md)
 - [Protobuf goes straight to rows](decisions/protobuf-straight-to-rows.md)
+- [JSON straight from bytes](decisions/json-straight-from-bytes.md), and what is left in Flight, fetches and `firth scan`
 - [Why each term of the promises cannot be ruled out](decisions/why-the-terms-are-terms.md)
 
 ## Followers and Kafka
