@@ -40,6 +40,27 @@ On 70 machines, takeovers then took 0.9 to 3.6 s, in a run whose hosts withheld 
 - **Reading the buckets' records and the outcomes beside the seal** should have saved two trips. The mean takeover of a kill went from 931 to 917 ms, since the log's indexes arrive only as the seal is put. It was reverted: see the commit "Read a dead node's records and outcomes beside its seal".
 - **The benchmark could not start a cluster that was to be cut.** A node is ready once a peer has reached it, and its relay got its target only once all were ready.
 
+## Other results
+
+| Simulated | Longest wait, s | Rows, s |
+|---|---|---|
+| `short-chain`, of three faults; ten seeds, before the change for repeats | 4.1 to 11.6 | 8.5 |
+| `tenth-killed`: seven of 70 nodes, beside gateways; three seeds | 3.9 to 4.9 | 5.0 |
+| `one-kill` and `one-pause` after the first five changes, at about 69% of the CPU; four seeds each | 4.1 to 4.5; 5.3 to 6.2 | 5.7 |
+| The same at the end, at 69 to 77%; three seeds each | 5.2 to 6.2; 4.5 to 7.0 | 6.5 |
+| The same without asking for repeats amid failures | 5.1 to 6.0; 4.8 to 6.4 | 5.8 |
+
+So one failure still costs over 5 s, and the asking adds about 0.15 s. We did not trace what else made a kill dearer meanwhile.
+
+Real processes had four cores for all nodes, clients and the store. The benchmark counted none of its runs, as the nodes waited for cores.
+
+| Run | Longest waits, s | Rows, s |
+|---|---|---|
+| `faults/chains`, two chains of four, before the last two changes; three seeds | 13.0, **15.3, 21.7** | 9.4, 7.5, **11.5** |
+| `wide-table-chain` at a fifth of its bytes; three seeds | 5.3, 7.9, 7.7 | 5.3 |
+| A pause in a new table of 1,024 buckets, which used to miss in half of its runs | 7.7, 7.4, 9.5 | 6.7 |
+| Pauses in a split; failures amid the store's errors | **33.7; 34.1** | 5.4; **10.4** |
+
 ## What is left
 
 | Fault | Until the next window, about |
