@@ -109,6 +109,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [Every HTTP route on a small node, in a stall](every-http-route-in-a-stall.md)
 - [`fleet-gateways` fills one machine](fleet-gateways-fills-the-machine.md)
 - [Leads on upkeep, engines and erasure](leads-on-upkeep.md)
+- [The latest rows, the last fixes and JSON's plain values, tried by a user](latest-rows-and-late-fixes-tried.md)
 - [Second review of the tests that changed for 0.5.0](second-review-of-changed-tests.md)
 - [Review of the tests that changed from e118bbde to 8874f4ce](last-review-of-changed-tests.md)
 - [The reproductions on imports, and a worker's rate](imports-before-0.5.md)
