@@ -42,7 +42,8 @@ The log still counts. With no lateness at all, a starved VM's log queued for 2 t
 
 ## What went wrong
 
-- **We took out the slow opening, and broke `faults/slow-link`.** Rows took 14.5 s on real processes. Newer flushes shared the link with the oldest, and each lull let a burst in. Now the log's lateness fades over a few seconds, and also limits the flushes under way. Three shortened runs took 7.7 to 8.5 s. In each the node gave up its place, so they do not show that flow control alone would do. Earlier releases took 6.6 s.
+- **We took out the slow opening, and broke `faults/slow-link`.** Rows took 14.5 s on real processes. Newer flushes shared the link with the oldest, and each lull let a burst in. Now the log's lateness fades over a few seconds, and also limits the flushes under way. Three shortened runs took 7.7 to 8.5 s. In each the node gave up its place, so they do not show that flow control alone would do. The whole workload then took 7.9 s. Earlier releases took 6.6 s.
+- **One seed with costs in 150 then took 10.3 s to show its rows,** in a flood on a link of 50 MB/s. One upload took 8.2 s beside a log that was 1 to 3 s behind. Counting flushes as late after 3 s changed nothing there. Now the window shrinks faster once the log is 1.2 s behind. All of 170 seeds pass, but that one takes **9.8 s, so the margin is thin.** Dividing by the square throughout gave at most 9.1 s, but would slow a node down on a store that is merely slow. Copies of flushes on a full link may be the real cause. That was not traced.
 - **A floor of 48 commits for every node** made rows take 67 s in *many tables*. With the floor only for a node that has few tables, they took 8.9 to 11.5 s. With a slow opening too, 7.8 to 9.3 s in five seeds.
 - **Serving older writes first** gained nothing. Once the window is open, the queue is in the sockets and the kernel, where admission cannot order it.
 - **Bundles of 32 MB, with larger overdrafts,** gained nothing in ten seeds of *cell*.

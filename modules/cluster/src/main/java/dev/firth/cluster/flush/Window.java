@@ -58,8 +58,11 @@ final class Window {
     reviewedMs = nowMs;
   }
 
+  /**
+   * Beyond a lateness of 2 it shrinks faster, as a full link is then likelier than a slow store.
+   */
   long size() {
-    return (long) ((paid + burst) / lateness);
+    return (long) ((paid + burst) / (lateness * Math.max(1, lateness - 1)));
   }
 
   /** What has lately been paid. */

@@ -102,6 +102,15 @@ class BacklogTest {
   }
 
   @Test
+  void aVeryLateLogShrinksItFaster() {
+    store.hold("logs/");
+    log.append(TABLE, TINY, 1, 0, Digest.NONE, 0);
+    pass(3 * FlowLimits.LOG_MS);
+
+    assertThat(backlog.room()).isBetween(10 * MB, 12 * MB);
+  }
+
+  @Test
   void flushesThatMustWaitStartOldestFirst() {
     FlushQueue queue = new FlushQueue(loop, () -> 60 * MB);
     CompletableFuture<Void> first = new CompletableFuture<>();
