@@ -69,9 +69,12 @@ def test_a_bad_row_that_was_stored_without_its_struct_is_refused_with_advice(
         row = {"robot": "r", "pose": {"x": "far", "frame": "map"}}
         writer.write(row, id="r:1").result()
         rescued = next(client.follow(table, "earliest"))
+        assert rescued["pose"] == {"x": None, "frame": "map"}
         as_stored = {name: rescued[name] for name in ("robot", "_bad_row", "_bad_reason")}
         writer.write(as_stored, id="r:2").result()
 
+        other = {"robot": "r", "pose": {"x": "far", "frame": "odom"}}
+        assert writer.written("r", {"r:2": other}) == [False]
         with pytest.raises(firth.FirthError, match="do not send it again"):
             writer.write(row, id="r:2").result()
         with pytest.raises(firth.FirthError):

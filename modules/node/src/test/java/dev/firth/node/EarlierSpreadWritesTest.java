@@ -104,8 +104,11 @@ final class EarlierSpreadWritesTest {
     for (String id : ACKNOWLEDGED) {
       for (List<Integer> keys : List.of(KEYS, SUPERSET, List.of(1), List.of(1, 9))) {
         assertThat(refusal(id, rows(keys, id), Claim.NEW)).as(id).isEqualTo(ErrorCode.CONFLICT);
+        assertThat(refusal(id, rows(keys, "other"), Claim.NEW)).isEqualTo(ErrorCode.CONFLICT);
+        refusal(id, rows(keys, id), Claim.REPEAT);
       }
     }
+    USED_TWICE.forEach(id -> refusal(id, rows(OTHER_KEYS, id), Claim.NEW));
     checkTable();
   }
 

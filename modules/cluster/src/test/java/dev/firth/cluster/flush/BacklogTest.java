@@ -67,6 +67,16 @@ class BacklogTest {
   }
 
   @Test
+  void oneSmallFlushThatIsStuckHoldsNobodyBack() {
+    var _ = flush(quiet, MB);
+    for (int i = 0; i < 50; i++) {
+      flush(flooded, 5 * MB).complete(null);
+      pass(200);
+      assertThat(backlog.behind()).isFalse();
+    }
+  }
+
+  @Test
   void twoLargeFlushesThatAreStuckHoldNoOtherBack() {
     flush(flooded, 200 * MB).complete(null);
     var _ = flush(flooded, 32 * MB);
