@@ -122,6 +122,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 ## Tests and benchmarks
 
 - [A review of the fault tests that changed with three committers and moves with tails](review-of-changed-fault-tests.md)
+- [A review of the tests that changed before 0.6](review-of-changed-tests-before-0.6.md)
 - [A namespace that "did not exist" just after it was made](a-namespace-that-did-not-exist.md)
 - [New seeds after the changes to answers, letters and marks](seeds-after-held-answers.md)
 - [0.5.0's nodes on the harder tests](baseline-on-honest-rigs.md)
