@@ -53,3 +53,7 @@ Does the window need to shrink when a node is late? Twelve nodes took the one ce
 I had expected both to help. The comparison is spoilt, since one machine's stolen time rose from 9% to 50% after the first. But without the division that node's log queued for 2 to 2.8 s, and every bundle waited for it. So the log's delay still divides the window.
 
 All three showed that **the planner did not relieve a full node during a backlog.** The hot bucket's heir took 99 MB/s at a fullness of 0.91 for over 30 s, beside nodes at 0.5. A good machine took 67 MB/s while 74% busy.
+
+## Run 10
+
+The question: once nodes count stolen time, lightly loaded nodes relieve a full one at once, slow files are put again sooner and merges yield, does the hottest table's cell keep up?
