@@ -57,3 +57,18 @@ All three showed that **the planner did not relieve a full node during a backlog
 ## Run 10
 
 The question: once nodes count stolen time, lightly loaded nodes relieve a full one at once, slow files are put again sooner and merges yield, does the hottest table's cell keep up?
+
+At bb3d5a48 **it took all 1,500 MB/s, and paid off every backlog.** Both limits still broke. I stopped it without a check of rows.
+
+| | Robots' longest wait | Gateways' | Slowest rows |
+|---|---|---|---|
+| Before any fault, with the first import | 9.4 s | **27.8 s** | 8.1 s |
+| After the pause | 12.5 s | **30.2 s** | **11.1 s** |
+| After the committer's kill | 11.5 s | **17.7 s** | 8.5 s |
+| After the seven kills | 8.2 s | **19.2 s** | 9.96 s |
+
+Gateways waited two or three times as long as the same table's robots, on machines that were 60 to 80% busy. In a backlog every coordinator made about 1.3 bundles a second, whatever its load, and a bundle holds at most 16 MiB. That is 21 MB/s, which a node with two or three of a table's coordinating buckets is offered anyway.
+
+## Run 11
+
+The question: is that the limit? Here the 16 MiB apply to each owner's part, and a bundle may hold three times as much.
