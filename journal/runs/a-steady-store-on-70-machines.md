@@ -72,3 +72,11 @@ Gateways waited two or three times as long as the same table's robots, on machin
 ## Run 11
 
 The question: is that the limit? Here the 16 MiB apply to each owner's part, and a bundle may hold three times as much.
+
+**It did not help, and I took it back.** The hosts were as crowded as in run 9, with 13% stolen at the median and 49% at worst, so the runs cannot be ranked exactly. It took 1,465 MB/s. Gateways waited up to 66 s, robots 33 s, and rows 11.5 s. Coordinators made 0.3 bundles a second, so they carried no more than before. Rows were not checked.
+
+So the size of a bundle was a wrong guess: coordinators wait for room at one owner. That was the hot bucket's heir, which held little else, lost 21% of its time and was full at 60 MB/s. With 45 MB/s offered, it pays off a second of backlog in three. Its log also shows the table stopped as late for seconds after the takeover, which lengthens the outage that it has to pay off.
+
+## Run 12
+
+The last question: with every change of this stretch in, are all rows right, and what are the exact figures?

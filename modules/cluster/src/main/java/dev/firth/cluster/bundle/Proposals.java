@@ -81,11 +81,6 @@ final class Proposals {
   final List<Proposed> writes = new ArrayList<>();
   long cost;
   long bytes;
-
-  /** The most that any one owner has of each. */
-  long largestCost;
-
-  long largestBytes;
   private final Map<Member, ToOwner> sides = new LinkedHashMap<>();
 
   /** Adds a write that has been split, and whose owners have been found. */
@@ -119,8 +114,6 @@ final class Proposals {
       side.writes.getLast().buckets().add(piece.bucket());
       side.pieces++;
       side.bytes += piece.bytes().remaining();
-      largestCost = Math.max(largestCost, side.cost());
-      largestBytes = Math.max(largestBytes, side.bytes);
     }
     writes.add(new Proposed(write, places));
     cost += split.cost();
