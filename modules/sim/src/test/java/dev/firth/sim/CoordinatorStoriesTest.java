@@ -4,7 +4,6 @@ import static dev.firth.sim.Story.FOREVER;
 import static dev.firth.sim.Story.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
@@ -14,8 +13,6 @@ import dev.firth.sim.world.Host;
 import dev.firth.wire.Answer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -105,7 +102,9 @@ final class CoordinatorStoriesTest {
     IntStream.range(3, 6).forEach(n -> story.until(story.rig.start("node-" + n)::started));
     story.world.run(3_000);
     List<Stream> gateway = streams(story);
-    Write first = WholeWrite.send(gateway, "first").getFirst();
+    // The answer to a write that was slow would be kept for its repeat.
+    story.until(WholeWrite.send(gateway, "assigns the buckets").getFirst()::visible);
+    Write first = WholeWrite.send(gateway, "first", 1).getFirst();
     story.until(first::visible);
     List<Host> others =
         IntStream.range(1, BUCKETS)
@@ -114,13 +113,8 @@ final class CoordinatorStoriesTest {
             .distinct()
             .toList();
     // The second owner's buckets never get another, and it dies before the first's have theirs.
-    Set<String> stuck =
-        IntStream.range(0, BUCKETS)
-            .filter(bucket -> story.owner(bucket) == others.get(1))
-            .mapToObj(bucket -> BucketRecords.key(story.table.ref(), bucket))
-            .collect(Collectors.toSet());
-    story.faults.hold(request -> request.writes() && stuck.contains(request.key()), FOREVER);
-    story.faults.hold(request -> Step.of(request) == Step.CLAIM, 5_000);
+    holdReadsOfLog(story, others.get(0), 5_000);
+    holdReadsOfLog(story, others.get(1), FOREVER);
     story.faults.crash(others.get(0), FOREVER);
 
     WholeWrite.post(streams(story), "shows that the owner has gone");
@@ -133,7 +127,7 @@ final class CoordinatorStoriesTest {
     story.faults.crash(others.get(1), FOREVER);
     story.world.run(3_000);
 
-    assertThat(answers).hasAtLeastOneElementOfType(Answer.Ack.class);
+    assertThat(answers).anyMatch(it -> it instanceof Answer.Ack a && a.byBucket().size() > 1);
     story.end();
   }
 
@@ -176,6 +170,11 @@ final class CoordinatorStoriesTest {
           }
           return robot.stop().longestWaitMs > 1_000;
         });
+  }
+
+  private static void holdReadsOfLog(Story story, Host host, long ms) {
+    String id = host.node().status().self().id();
+    story.faults.hold(it -> Step.of(it) == Step.READ_LOG && it.key().contains(id), ms);
   }
 
   private static List<Stream> streams(Story story) {
