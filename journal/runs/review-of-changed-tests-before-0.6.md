@@ -6,14 +6,14 @@ Someone who wrote none of the changes read every line that was changed or remove
 
 | Test | What changed | In its old form |
 |---|---|---|
-| Runs with costs, and `firth bench` | Readers wait for versions. Stock engines poll, which is more load, and no run with costs now does. | Of `--costs` seeds 0 to 99, seed 16 misses the 10 s, at 10.4 s. **With waiting readers seed 12 does, at 10.3 s.** Both are floods, so the change hides nothing there. `CostsTest`'s four scenarios and `slow-keys` pass. The benchmark was not run. |
-| `ResizingTest` | Its search of 19 seeds for a wait over 3 s went. It now runs two seeds that pass. | Seed 10 waits 4.0 s. That is a known issue with no test. The search would take ten runs of about 50 s, and each change of the protocol draws them anew. |
+| Runs with costs, and `firth bench` | Readers wait for versions. Stock engines poll, which is more load, and no run with costs now does. | Of `--costs` seeds 0 to 99, seed 16 misses the 10 s, at 10.4 s. **With waiting readers seed 12 does, at 10.3 s.** Both are floods, so the change hides nothing there. Since `7ecfc491` all 100 pass with waiting readers. Polling was not run again. `CostsTest`'s four scenarios and `slow-keys` pass. The benchmark was not run. |
 | `slow-keys` | After it failed, the store's layout was hidden from clients. They knew none when it was written, so its fault is the old one. | With the layout known, seed 0 waits 16.2 s. Nothing tests a store that tells its layout and is slow across it. |
 | The client's `ConnectionsTest` | A connection that stays open gets one write in 20, not one in 50 | It fails, as the client now closes that connection by design |
 | Repeats of old writes | Those of 0.3.0 or earlier, and those that 0.4.0 or 0.5.0 converted otherwise, were duplicates. Now they must be refused and add nothing. | That code is gone |
 
 ## Weaker, and restored
 
+- `ResizingTest` had lost its search of 19 seeds for a wait over 3 s, and ran two that pass. Seed 10 still waits 4.0 s, so the search is again expected to fail. It now starts there, as a run takes about 50 s.
 - `EarlierSpreadWritesTest` no longer sent other values under an old ID, a comparison, or the second rows of an ID that was used twice.
 - `test_python_written.py` no longer checked that a rescued struct keeps its good member, or that `written` is false for other rows.
 - `BacklogTest` had lost the small stuck flush that holds nobody back.
@@ -29,6 +29,6 @@ Someone who wrote none of the changes read every line that was changed or remove
 
 ## The guarantees
 
-- One term is new: a JSON number that is digit for digit what RapidJSON prints is taken as a double. It is what remains of a known wrong answer.
+- One term is new: a JSON number that is digit for digit what RapidJSON prints is taken as a double. It is what remains of [a wrong answer](../bugs/short-columns-were-rounded.md). Release 0.5.0 did not round such a number.
 - W3 says that a good write is never refused for good. The repeats of old writes above now are, and only the changelog says so.
 - Some known issues left their list for the manual without a fix, among them Kafka consumers that share a `client.id`, and 3,000 busy tables on a throttled store. Their expected failures remain.
