@@ -80,3 +80,34 @@ So the size of a bundle was a wrong guess: coordinators wait for room at one own
 ## Run 12
 
 The last question: with every change of this stretch in, are all rows right, and what are the exact figures?
+
+At 1b4b8247, on crowded hosts again. **None of 329 million rows in 39,205 versions was lost or doubled,** after 889 moves. Both limits broke, the 15 s in ten tables and first in the warm-up.
+
+| | Median | p99 | Longest |
+|---|---|---|---|
+| Robots' acks | 1.35 s | 8.5 s | **22.3 s** |
+| Gateways' acks | 3.2 s | 34.7 s | **89.6 s,** and 603 writes were shed or given up |
+| From ack to visible | 3.1 s | 8.3 s | **11.9 s** |
+
+## What the five runs show
+
+| Run | Stolen from the median node; the worst | Nodes' machines not idle, median | MB/s | Longest wait | Slowest rows |
+|---|---|---|---|---|---|
+| 8, before these changes | 7%; 50% | About 66% | 1,411 | 90 s | 11.3 s |
+| 9 | 13%; 42% | About 73% | 1,450 | 90 s | 13.8 s |
+| 10 | 8%; 43% | 66% | 1,500 | 30 s | 11.1 s |
+| 11 | 13%; 49% | About 73% | 1,465 | 66 s | 11.5 s |
+| 12 | 13%; 41% | 74% | 1,453 | 90 s | 11.9 s |
+
+Rows of runs 9 to 11 are as the nodes logged them, which errs upward.
+
+**No run kept either limit, and none collapsed.** Runs 8 and 10 had like hosts, so that pair shows what the changes gained together. On the more crowded hosts they gained nothing that these runs can show. What each gained alone was measured only in the simulation. None of the runs counts, as the clients' machines sent late too.
+
+What stands in the way, largest first:
+
+1. **A gateway's write waits for the fullest of its 13 owners,** and on these hosts each cell has one at 90% for most of the run. Robots wait only for their own owner. So 26 to 34% of idle time on average is no reserve.
+2. **The planner finds a starved node late, and moves too much.** It goes by CPU, of which a third is the same at any load. It resized cells 8 to 11 times in a run and made about 800 handovers, each of which stops a table's gateways for 1 to 3 s. In run 12 one node kept writes waiting for 30 s through the end of the warm-up. No run has tried a planner that holds still.
+3. **The hot bucket fills most of a machine.** Its heir gets it on top of its own load, and is relieved 10 to 30 s later. No node is kept free for it.
+4. **One heir reads and rewrites the hot table's tail.** That is what takes its rows over 10 s after the pause, in every run.
+
+These runs, with the three small clusters, took about 550 core-hours.

@@ -37,3 +37,22 @@ Run 1's puts and acks at the node are of the 38 s before its first fault. In run
 ## What follows
 
 At full load with no fault, the machines are within twice the limit and mostly wait. So less CPU would not make the limits hold. What breaks them is the tail: a cell goes at the pace of its slowest owner, every log meets the store's slowest machine every few seconds, and Firth then adds reads, hedges, moves and takeovers to the load. That comes first. The protocol thread and the compilers, at half of a node's own CPU, come second.
+
+## Again, once a cluster catches up
+
+These are [runs 10 and 12](a-steady-store-on-70-machines.md), over all 150 s and their faults. They ran nearly the same code, on quieter and on more crowded hosts.
+
+| | Limit | Run 10 | Run 12 | Why the last were last |
+|---|---|---|---|---|
+| MB/s taken, of 1,500 | 4,300 | 1,500 | 1,453 | Waiting for a cell's fullest owner |
+| Cores of the nodes' machines, without stolen time | 44 | 77 | 81 | |
+| Nodes are ready: half, last | About 3 s | 6.3, 9.9 s | 6.1, 9.4 s | Not traced |
+| A paused node's buckets are taken over, from its freeze: first, last | 1.1 s | 0.9, 3.3 s | 0.9, 2.6 s | More work: the hot table's bundles are decided first |
+| Seven killed nodes' buckets: first, last | 1.1 s | 0.8, 3.6 s | 1.1, 4.0 s | Not traced |
+| A put: typical, slowest 1% | 0.13, 0.2 s | 0.16, 1.1 s | 0.17, 1.3 s | Large files, and starved machines of the store |
+| An ack, at the node | 0.16, 0.25 s | 0.7, 4 s | 1.0, 6 s | Waiting for others: bundles, and room |
+| A flush's oldest row, from ack to visible | 1.5, 2.5 s | 2.6, 7 s | 2.7, 7.5 s | Waiting for the slowest owner's flush |
+| The nodes' machines: computing, kernel, stolen, idle | | 20, 35, 10, 34% | 23, 35, 16, 26% | |
+| Not idle: median machine, 90%, fullest | | 66, 73, 77% | 74, 80, 84% | The load is even over the whole run, but in any 10 s some machine is at 90% or more |
+
+The node processes used 32 and 36 cores. The protocol thread took 11.2 and 11.6 of those, compilers 4.9 and 5.1, flushes 3.8 and 4.5, streams 2.9 and 3.5, and merges 2.5 and 3.4. The machines are within twice the limit in CPU, and acks are four to six times theirs.
