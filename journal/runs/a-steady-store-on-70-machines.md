@@ -93,13 +93,13 @@ At 1b4b8247, on crowded hosts again. **None of 329 million rows in 39,205 versio
 
 | Run | Stolen from the median node; the worst | Nodes' machines not idle, median | MB/s | Longest wait | Slowest rows |
 |---|---|---|---|---|---|
-| 8, before these changes | 7%; 50% | About 66% | 1,411 | 90 s | 11.3 s |
-| 9 | 13%; 42% | About 73% | 1,450 | 90 s | 13.8 s |
+| 8, before these changes | 7%; 50% | 68% | 1,411 | 90 s | 11.3 s |
+| 9 | 13%; 42% | 73% | 1,450 | 90 s | 13.8 s |
 | 10 | 8%; 43% | 66% | 1,500 | 30 s | 11.1 s |
-| 11 | 13%; 49% | About 73% | 1,465 | 66 s | 11.5 s |
+| 11 | 13%; 49% | 72% | 1,465 | 66 s | 11.5 s |
 | 12 | 13%; 41% | 74% | 1,453 | 90 s | 11.9 s |
 
-Rows of runs 9 to 11 are as the nodes logged them, which errs upward.
+Rows of runs 9 to 11 are as the nodes logged them, which errs upward. Their robots' waits are from each client's slowest write in each second, so a gateway can hide a slower robot.
 
 **No run kept either limit, and none collapsed.** Runs 8 and 10 had like hosts, so that pair shows what the changes gained together. On the more crowded hosts they gained nothing that these runs can show. What each gained alone was measured only in the simulation. None of the runs counts, as the clients' machines sent late too.
 
