@@ -76,6 +76,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 
 ## Flow control and memory
 
+- [A full node owed so many commits that rows took 10.1 s](too-many-commits-were-owed.md)
 - [A node that fell behind stayed behind, because others wrote its flushes](shared-flushes-kept-nodes-behind.md)
 - [Bad batches starved good writes](bad-batches-starve-good-writes.md)
 - [A catalog call within the limit on JSON ended a node](catalog-body-within-limit-kills-node.md)
