@@ -78,6 +78,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [`fleet` and `fleet-gateways` against 0.5.0, once robots stopped dialling](fleet-after-stray-dials.md)
 - [`fleet-kill` and `fleet` against 0.5.0](fleet-kill-beside-0.5.md)
 - [`fleet-kill` against 0.5.0, on a crowded host](fleet-kill-on-a-crowded-host.md)
+- [`fleet-kill` against 0.5.0, on a crowded host again](fleet-kill-on-a-starved-host.md)
 - [The baseline](baseline.md)
 - [The speed of release 0.1](figures-0.1-speed.md)
 - [Release 0.1 under faults](figures-0.1-faults.md)
