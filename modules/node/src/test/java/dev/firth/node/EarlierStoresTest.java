@@ -40,7 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 final class EarlierStoresTest {
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
   void aNodeFindsEverythingThatAReleaseStored(String release) throws IOException {
     findEverything(
         StoreDump.read(Path.of("src/test/resources/stores", release + ".jsonl")),
@@ -48,7 +48,7 @@ final class EarlierStoresTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
   void anOldImportOfAReleaseCommitsNoFileThatASearchForOrphansMayHavePicked(String release)
       throws IOException {
     StoreDump dump = StoreDump.read(Path.of("src/test/resources/stores", release + ".jsonl"));
