@@ -105,10 +105,11 @@ def anchors(page: Path) -> set[str]:
 
 def test_every_link_has_a_target() -> None:
     broken = []
-    for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")]:
+    patterns = ["*.md", "docs/*.md", "modules/*/README.md", "tests/README.md"]
+    for page in (page for pattern in patterns for page in ROOT.glob(pattern)):
         for path, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", prose(page)):
             target = page.parent / path if path else page
             if not target.exists() or (anchor and anchor not in anchors(target)):
-                broken.append(f"{page.name}: {path}#{anchor}")
+                broken.append(f"{page.relative_to(ROOT)}: {path}#{anchor}")
 
     assert not broken, "\n".join(broken)
