@@ -230,3 +230,4 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 ## Whole-system runs and releases
 
 - [Rewriting the users' manual for a newcomer](decisions/manual-for-a-newcomer.md)
+- [A manual of under 35,000 words](decisions/manual-under-35000-words.md): mostly by moving exact rules to their modules
