@@ -637,6 +637,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [A drain exited with 0 in the middle of a call](drain-cuts-calls-under-way.md)
 - [A drain cut off a slow upload](drain-cuts-slow-upload.md)
 - [`written` failed while an owner drained](drain-fails-written.md)
+- [`firth status` ended in a stack trace on nodes of 0.5.0](status-of-earlier-nodes.md)
 - [A drain that had committed nothing exited with 0](failed-drain-exited-zero.md)
 - [A switch and its variable cancelled out](flag-and-variable-cancel-out.md)
 - [A pipe dropped what followed a gzip member](gzip-pipe-rest-dropped.md)

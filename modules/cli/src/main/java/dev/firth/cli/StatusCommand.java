@@ -54,6 +54,10 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   static String describe(ClusterStatus status) {
+    if (status.largestSenders() == null) {
+      throw new IllegalArgumentException(
+          "The nodes run release 0.5.0 or earlier. Use that release's command, or give --json.");
+    }
     return (outages(status)
             + damage(status)
             + refusals(status)

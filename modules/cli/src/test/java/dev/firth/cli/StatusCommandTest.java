@@ -2,6 +2,7 @@ package dev.firth.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.firth.runtime.Json;
 import dev.firth.server.status.ClusterStatus;
@@ -12,6 +13,22 @@ class StatusCommandTest {
   void saysWhichListsAreCut() {
     assertThat(describe(1, 1, 1)).doesNotContain("(1 of", "tables lag");
     assertThat(describe(70, 60, 50)).contains("(1 of 70)", "60 tables lag", "(1 of 50)");
+  }
+
+  @Test
+  void explainsWhyItCannotShowTheNodesOfAnEarlierRelease() {
+    String answer =
+        """
+        {"served_by": "n", "at_ms": 0, "store": "s3://firth", "node_count": 0, "from": 0,
+         "nodes": [], "failed": [], "complete": true, "table_count": 0, "lagging_count": 0,
+         "catalog_read": true, "tables": [], "step_ms": 1000, "handoffs": [], "damage": [],
+         "refusals": [], "refusal_count": 0}
+        """;
+    ClusterStatus status = Json.read(answer.getBytes(UTF_8), ClusterStatus.class);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> StatusCommand.describe(status))
+        .withMessageContaining("0.5.0 or earlier");
   }
 
   private static String describe(int tables, int lagging, int refusals) {
