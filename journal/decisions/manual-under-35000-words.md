@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 99973bc6, `docs/` had 46,358 words (`wc -w`), against a goal of 35,000. [The last rewrite](manual-for-a-newcomer.md) had already removed the history and most of the repetition. What had grown back was true and exact: each fixed bug left a sentence about its corner case. "What a table remembers" had 15 rules, and the page on importing described the encodings of Parquet's pages before it said how to stream a file. A quarter of the words were for people who change the code: byte layouts, the names of tests and the keys of a report.
+At 99973bc6, `docs/` had 46,358 words (`wc -w`), against a goal of 35,000. [The last rewrite](manual-for-a-newcomer.md) had already removed the history and most of the repetition. What had grown back was true and exact: each fixed bug left a sentence about its corner case. "What a table remembers" had 14 rules, and the page on importing described the encodings of Parquet's pages before it said how to stream a file. About a fifth of the words were for people who change the code: byte layouts, the names of tests and the keys of a report.
 
 ## Options
 
