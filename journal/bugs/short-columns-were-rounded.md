@@ -23,3 +23,22 @@
 **What is left is a term.** `{"at": 1700000000.1234563}` is a text of the second kind. The file has the same bytes whether a clock or RapidJSON wrote it, and for RapidJSON the double is the right answer. So nothing that reaches Firth tells the two apart. Three in ten of the clock's readings are now refused, where one in eleven was.
 
 **Tests:** `RoundingTest.knowsTheLastDigitsThatGrisuPrints`, and the cases with that clock in `InferenceTest`.
+
+## The rest was still silent
+
+Release 0.5.0 refused such a number, and now it was changed without a word. I looked again for a rule that loads RapidJSON's files and rounds no decimal.
+
+**There is none.** `51.510009524310159` is what RapidJSON prints for a double, and also what an exact printer gives for that decimal. That holds for every number that RapidJSON prints, so each of its files is also, byte for byte, a file of decimals. A rule that sees only the bytes must treat both alike.
+
+| Option | Verdict |
+|---|---|
+| Evidence from the whole column | Already used in the one direction in which it exists: one number that no such library prints stops the import. No column can show that it is *not* of decimals. |
+| Ask for a share of odd digits, or for varying places | It lowers the odds for a clock, but a parked robot's column has one value, and four true readings can all be odd |
+| Infer a `decimal`, which keeps every digit | RapidJSON's values have from 1 to 27 places here, and any magnitude later. A decimal of 38 digits refuses some, and its users expect doubles. |
+| Infer text, or keep the text in a second column | Every reading becomes a string, or the table gets columns that no file has |
+| Refuse, and name an option | Right for a rare ambiguity. This one is in 23% of a common library's values, so its default output would never load. |
+| **Take it, and say so** | `firth import` and `firth write` name each such column once, with a number, the double that it becomes, and the remedy |
+
+**The rule was also wider than the term.** It took a number in quotes, one with a zero at its end, and `1.7000000001234563e9`. No such library prints those, so they are refused again. So are such numbers in a cell of CSV that holds JSON. One screen now has the exception and the note together, where three paths had the exception.
+
+**Tests:** `InferenceTest.aLastDigitThatRapidJsonPrintsIsNeverChangedInSilence`, and three more cases of `aLateValueIsChangedOnlyByATypeThatTheUserGave`.

@@ -65,7 +65,7 @@ record JobOptions(
     return spellings == null
         ? new Readers(
             inputs, read.with("ignore_case", true).with("ignore_folder_columns", true), notes)
-        : new Readers(inputs, read, NameSpellings.pinned(spellings), null, notes);
+        : new Readers(inputs, read, NameSpellings.pinned(spellings), notes);
   }
 
   static @Nullable List<Integer> columnsToPin(ReadOptions read, Optional<Schema> table) {

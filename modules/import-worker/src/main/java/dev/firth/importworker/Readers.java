@@ -15,6 +15,7 @@ import dev.firth.importworker.text.ReadOptions;
 import dev.firth.importworker.text.TextFile;
 import dev.firth.rowformat.Field;
 import dev.firth.rows.RowSchema;
+import dev.firth.rows.text.RowParser;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
@@ -34,19 +35,24 @@ record Readers(
     ReadOptions options,
     NameSpellings spellings,
     @Nullable BadRows badRows,
-    Consumer<String> notes) {
+    Consumer<String> notes,
+    RowParser.Screen screen) {
   private static final int SAMPLED_FILES = 16;
 
   private static final int TRIED_BYTES = 256 << 10;
   private static final List<String> NEVER_EMPTY = List.of(".parquet", ".gz");
 
   Readers(Inputs inputs, ReadOptions options, Consumer<String> notes) {
-    this(inputs, options, NameSpellings.learning(), null, notes);
+    this(inputs, options, NameSpellings.learning(), notes);
+  }
+
+  Readers(Inputs inputs, ReadOptions options, NameSpellings spellings, Consumer<String> notes) {
+    this(inputs, options, spellings, null, notes, Lossless.screen(options, notes));
   }
 
   /** Readers whose bad rows go there, in place of ending the reading. */
   Readers settingAside(BadRows rows) {
-    return new Readers(inputs, options, spellings, rows, notes);
+    return new Readers(inputs, options, spellings, rows, notes, screen);
   }
 
   /** Refuses a file whose links give a column other values than its own path does. */
@@ -87,7 +93,7 @@ record Readers(
 
   private RowFeed screened(RowFeed feed, FileColumns columns) {
     feed.checkWith(columns);
-    feed.screenWith(Lossless.screen(options));
+    feed.screenWith(screen);
     return feed;
   }
 

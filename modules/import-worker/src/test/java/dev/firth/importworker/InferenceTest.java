@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Columns that nobody chose must not change a value. In these files, / stands for a line end. */
 class InferenceTest {
@@ -80,6 +81,9 @@ class InferenceTest {
           %s | 0.5 | 123456789012345.678
           %s | 0.5 | 1700000000.1234563
           {"v": %s} | 0.5 | 1700000000.1234564
+          {"v": %s} | 0.5 | "1700000000.1234563"
+          {"v": %s} | 0.5 | 1700000000.12345630
+          {"v": %s} | 0.5 | 1.7000000001234563e9
           %s | true | 1
           %s | true | N
           %s | 2027-01-05 10:00 | 2027-01-05 10:00+02
@@ -122,6 +126,25 @@ class InferenceTest {
     Sample inferred = sample(content, ReadOptions.NONE.forInferredColumns());
     String columns = inferred.inferred();
     assertThat(inferred.rows(columns)).isEqualTo(sample(content, ReadOptions.NONE).rows(columns));
+  }
+
+  /** The first row is read as it stands, or respelled. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.5", "\"1,234.5\""})
+  void aLastDigitThatRapidJsonPrintsIsNeverChangedInSilence(String first) throws IOException {
+    String usual = "{\"at\": %s, \"x\": 0.10000000000000001}".formatted(first);
+    String odd = "/{\"at\": 1700000000.1234563, \"imu\": [5.6864601053535257e-11]}";
+    String columns = "at double, x double, imu list<double>";
+    Sample sample = sample(usual + odd.repeat(2), ReadOptions.NONE.forInferredColumns());
+    sample.rows(columns);
+    assertThat(sample.notes)
+        .satisfiesExactly(
+            at -> assertThat(at).contains("'at'", "1700000000.1234563", "1700000000.1234562"),
+            imu -> assertThat(imu).contains("'imu", "5.6864601053535257e-11", "decimal"));
+
+    Sample chosen = sample(usual + odd, ReadOptions.NONE);
+    chosen.rows(columns);
+    assertThat(chosen.notes).isEmpty();
   }
 
   @ParameterizedTest

@@ -375,7 +375,7 @@ final class JsonDialect implements Dialect {
         (field, text) -> {
           String standard = spelling.standard(field.type, field.path, text);
           if (options.isInferred(field)) {
-            Lossless.checkJson(field, text, standard);
+            Lossless.check(field, text, standard);
           }
           return standard;
         });

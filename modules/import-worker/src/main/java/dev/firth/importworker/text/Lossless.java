@@ -1,6 +1,7 @@
 package dev.firth.importworker.text;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import dev.firth.importworker.text.ReadOptions.DateOrder;
 import dev.firth.rowformat.BadValue;
 import dev.firth.rowformat.Field;
@@ -8,6 +9,9 @@ import dev.firth.rowformat.Kind;
 import dev.firth.rows.text.RowParser;
 import java.io.IOException;
 import java.time.ZoneOffset;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.Types;
@@ -19,6 +23,9 @@ import org.apache.iceberg.types.Types;
  */
 public final class Lossless {
   private static final String CHANGED = "' would be changed as a ";
+
+  private static final String ODD_DIGIT =
+      "Column '%s' has numbers such as %s, which is how RapidJSON prints the double %s. They are stored as such doubles. If their last digits count, use a decimal column, as with --schema";
 
   private static final int DATE_CHARS = "2027-01-05".length();
 
@@ -36,6 +43,33 @@ public final class Lossless {
         checkChosen(column, json);
       }
     };
+  }
+
+  /**
+   * As {@link #screen(ReadOptions)}, but it takes the doubles that RapidJSON prints, and says so
+   * once for each column. Nothing tells them from decimals with the same digits. For many threads.
+   */
+  public static RowParser.Screen screen(ReadOptions options, Consumer<String> notes) {
+    RowParser.Screen strict = screen(options);
+    Set<String> noted = ConcurrentHashMap.newKeySet();
+    return (column, json) -> {
+      if (!options.isInferred(column) || !hasOddLastDigit(column, json)) {
+        strict.check(column, json);
+      } else if (noted.add(column.path)) {
+        String text = json.getText();
+        notes.accept(ODD_DIGIT.formatted(column.path, text, Rounding.shortest(text)));
+      }
+    };
+  }
+
+  private static boolean hasOddLastDigit(Field column, JsonParser json) throws IOException {
+    if (column.kind != Kind.DOUBLE || json.currentToken() != JsonToken.VALUE_NUMBER_FLOAT) {
+      return false;
+    }
+    int from = json.getTextOffset();
+    return !Rounding.surelyKeeps(json.getTextCharacters(), from, from + json.getTextLength())
+        && Rounding.isGrisuText(json.getText())
+        && Rounding.changes(json.getText(), Kind.DOUBLE);
   }
 
   private static void checkChosen(Field column, JsonParser json) throws IOException {
@@ -63,7 +97,7 @@ public final class Lossless {
   }
 
   /** Checks the string or number at a parser's token. */
-  public static void check(Field column, JsonParser json) throws IOException {
+  private static void check(Field column, JsonParser json) throws IOException {
     if (column.kind == Kind.STRING || column.typeId == TypeID.LONG) {
       return;
     } else if (column.typeId == TypeID.TIMESTAMP && json.currentToken().isNumeric()) {
@@ -80,24 +114,12 @@ public final class Lossless {
 
   /** Checks text in any spelling, given also its standard form. */
   static void check(Field column, String cell, String standard) {
-    check(column, cell, standard, false);
-  }
-
-  /** As {@link #check}, but it also takes the doubles that only JSON libraries print. */
-  static void checkJson(Field column, String cell, String standard) {
-    check(column, cell, standard, true);
-  }
-
-  private static void check(Field column, String cell, String standard, boolean json) {
     String text = cell.strip();
     boolean changes =
         switch (column.typeId) {
           case BOOLEAN -> !CellTypes.isTruth(text);
           case INTEGER, LONG, DECIMAL -> CellTypes.isCode(text);
-          case FLOAT, DOUBLE ->
-              CellTypes.isCode(text)
-                  || (Rounding.changes(standard, column.kind)
-                      && !(json && column.kind == Kind.DOUBLE && Rounding.isGrisuText(standard)));
+          case FLOAT, DOUBLE -> CellTypes.isCode(text) || Rounding.changes(standard, column.kind);
           case TIMESTAMP ->
               !isZoned(column)
                   && mayHaveOffset(standard.toCharArray(), 0, standard.length())
@@ -122,7 +144,7 @@ public final class Lossless {
     }
     if (doubtful) {
       String cell = new String(text, from, to - from);
-      check(column, cell, cell, !mayBeCode);
+      check(column, cell, cell);
     }
   }
 

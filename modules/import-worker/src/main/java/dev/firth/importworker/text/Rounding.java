@@ -17,11 +17,18 @@ final class Rounding {
   private static final Pattern NUMBER =
       Pattern.compile("[-+]?(?=\\.?\\d)\\d*+(\\.\\d*+)?([eE][-+]?0*\\d{1,9})?");
 
+  /** A fraction as Grisu2's users lay it out: no zero at its end, and an exponent only if tiny. */
+  private static final Pattern GRISU_LAYOUT =
+      Pattern.compile("-?((0|[1-9]\\d*)\\.\\d*[1-9]|[1-9]\\.\\d*[1-9]e-(0?[5-9]|[1-9]\\d\\d?))");
+
   /** Longer text is refused as a number anyway. */
   private static final int NUMBER_CHARS = 1000;
 
   /** A double keeps every number of this many digits. */
   private static final int KEPT_DIGITS = 15;
+
+  /** No double needs more digits. */
+  private static final int MOST_DIGITS = 17;
 
   private static final long KEPT_BELOW = 1_000_000_000_000_000L;
 
@@ -77,8 +84,13 @@ final class Rounding {
    * others take the nearest, but can miss a tie. The margins allow for their 64-bit arithmetic.
    */
   static boolean isGrisuText(String text) {
-    BigDecimal written = new BigDecimal(text).abs().stripTrailingZeros();
-    if (written.scale() <= CENTS || written.precision() <= KEPT_DIGITS) {
+    if (text.length() > NUMBER_CHARS || !GRISU_LAYOUT.matcher(text).matches()) {
+      return false;
+    }
+    BigDecimal written = new BigDecimal(text).abs();
+    if (written.scale() <= CENTS
+        || written.precision() <= KEPT_DIGITS
+        || written.precision() > MOST_DIGITS) {
       return false;
     }
     BigDecimal exact = new BigDecimal(written.doubleValue());
@@ -88,6 +100,11 @@ final class Rounding {
     double step = written.ulp().doubleValue();
     return exact.subtract(shorter).abs().doubleValue() > 0.49 * ulp
         && ((above > 0 && above + step > 0.49 * ulp) || Math.abs(above) < step / 2 + 0.01 * ulp);
+  }
+
+  /** The nearest double, as readers will show it. */
+  static String shortest(String text) {
+    return BigDecimal.valueOf(Double.parseDouble(text)).toString();
   }
 
   private static boolean printsAs(double value, BigDecimal written, MathContext printer) {

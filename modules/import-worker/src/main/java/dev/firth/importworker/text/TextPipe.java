@@ -51,7 +51,7 @@ public final class TextPipe {
       InputStream again =
           new SequenceInputStream(
               new ByteArrayInputStream(sample.toByteArray()), flushingWhenDry(content, feed));
-      feed.screenWith(Lossless.screen(options));
+      feed.screenWith(Lossless.screen(options, notes));
       dialect.read(once(head.open(again)), feed);
     } catch (BadLine bad) {
       throw bad.in(name, 0);
