@@ -57,7 +57,7 @@ def test_a_row_without_its_key_that_was_stored_from_arrow_data_stays_a_duplicate
         assert writer.write({"n": 1}, id="r:1").result().duplicate_rows == 1
 
 
-def test_a_bad_row_that_was_stored_without_its_struct_is_refused_with_advice(
+def test_a_bad_row_that_was_stored_without_its_struct_stays_a_duplicate(
     cluster: DevCluster, table: str
 ) -> None:
     """Release 0.5.0 left a whole struct out if one member was bad."""
@@ -75,8 +75,10 @@ def test_a_bad_row_that_was_stored_without_its_struct_is_refused_with_advice(
 
         other = {"robot": "r", "pose": {"x": "far", "frame": "odom"}}
         assert writer.written("r", {"r:2": other}) == [False]
-        with pytest.raises(firth.FirthError, match="do not send it again"):
-            writer.write(row, id="r:2").result()
+        assert writer.written("r", {"r:2": row}) == [True]
+        assert writer.write(row, id="r:2").result().duplicate_rows == 1
+        with pytest.raises(firth.FirthError, match="do not send it under a new ID"):
+            writer.write(other, id="r:2").result()
         with pytest.raises(firth.FirthError):
             writer.flush()
 

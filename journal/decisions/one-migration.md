@@ -10,7 +10,7 @@ The rule is now that an old write's retry may be refused, but is never doubled.
 
 | What went | What a user gets instead |
 |---|---|
-| Reading a retry with the faults of 0.4.0 and 0.5.0, and the flag on each run of digests that allowed it | A refusal. For a write with bad rows, it says that the write may be from before an upgrade. |
+| Reading a retry with the faults of 0.4.0 and 0.5.0, and the flag on each run of digests that allowed it | A refusal, which says that a repeat is stored. 0.5.0's reading of structs [came back](../bugs/rescued-struct-retried-across-an-upgrade.md), as its spools need it. |
 | Comparing by CRC32C, bucket by bucket, and completing a write that a client of 0.2.0 had left in part | `conflict`, for any repeat of a write that 0.3.0 or earlier took |
 | Seeking the rows of 0.1.0's writes in the table | The same |
 | The stream protocol of the Java clients up to 0.3.0 | A refusal to connect |

@@ -61,7 +61,7 @@ public final class Conversion {
   public static ByteBuffer emptyRows(RowSchema schema, int count) {
     Bytes rows = new Bytes(64);
     for (int i = 0; i < count; i++) {
-      new Salvage(schema.row(), rows).finish(schema.keyIndex());
+      new Salvage(schema, rows).finish(schema.keyIndex());
     }
     return rows.view();
   }
@@ -207,7 +207,7 @@ public final class Conversion {
     }
     Field columns = schema.row();
     String reason = (bad.column().isEmpty() ? "" : bad.column() + ": ") + bad.getMessage();
-    Salvage salvage = new Salvage(columns, out);
+    Salvage salvage = new Salvage(schema, out);
     salvage.offer(WriteRules.BAD_ROW_COLUMN, row.original());
     salvage.offer(WriteRules.BAD_REASON_COLUMN, reason.getBytes(UTF_8));
     row.salvage(salvage);

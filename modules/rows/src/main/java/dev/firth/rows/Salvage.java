@@ -21,12 +21,14 @@ final class Salvage implements SentRow.Cells {
   private final Field row;
   private final Bytes out;
   private final int start;
+  private final boolean savesMembers;
   private final Map<Field, byte[]> values = new HashMap<>();
   private final Set<Field> entered = new HashSet<>();
 
   /** The row will follow what {@code out} holds now. */
-  Salvage(Field row, Bytes out) {
-    this.row = row;
+  Salvage(RowSchema schema, Bytes out) {
+    row = schema.row();
+    savesMembers = schema.rules().savesMembers();
     this.out = out;
     start = out.size();
   }
@@ -59,7 +61,7 @@ final class Salvage implements SentRow.Cells {
 
   @Override
   public boolean enter(Field field) {
-    if (field.kind != Kind.STRUCT) {
+    if (field.kind != Kind.STRUCT || !savesMembers) {
       return false;
     }
     entered.add(field);

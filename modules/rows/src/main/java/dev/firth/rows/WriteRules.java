@@ -55,6 +55,9 @@ public record WriteRules(Map<String, String> properties) {
   public static final String BAD_ROW_COLUMN = "_bad_row";
   public static final String BAD_REASON_COLUMN = "_bad_reason";
 
+  /** No table has it: see {@link #withWholeStructs}. */
+  private static final String WHOLE_STRUCTS = "whole-structs";
+
   private static final Set<String> OWN_COLUMNS =
       Set.of(
           StreamLayout.BUCKET_COLUMN,
@@ -146,6 +149,20 @@ public record WriteRules(Map<String, String> properties) {
 
   public boolean rescuesRows() {
     return is(BAD_ROWS, "rescue");
+  }
+
+  /**
+   * These rules, but a bad member costs its whole struct, as in the bad rows that nodes once
+   * stored. It is for comparing a retry with those, and no such row may be stored.
+   */
+  public WriteRules withWholeStructs() {
+    Map<String, String> more = new TreeMap<>(properties);
+    more.put(WHOLE_STRUCTS, "true");
+    return new WriteRules(more);
+  }
+
+  boolean savesMembers() {
+    return !properties.containsKey(WHOLE_STRUCTS);
   }
 
   public boolean requiresIds() {

@@ -74,7 +74,10 @@ class ReusedIdsTest {
       assertThat(postProtobuf(cluster, 0, id, first).text()).contains("\"duplicate\":false");
 
       for (int node = 0; node < 2; node++) {
-        assertThat(postProtobuf(cluster, node, id, other).code()).isEqualTo("invalid");
+        var refusal = postProtobuf(cluster, node, id, other);
+        assertThat(refusal.code()).isEqualTo("invalid");
+        assertThat(refusal.text()).contains("it is stored: do not send it under a new ID");
+        assertThat(postProtobuf(cluster, node, "new" + id, other).text()).doesNotContain("stored");
         assertThat(postProtobuf(cluster, node, id, first).text()).contains("\"duplicate\":true");
       }
     }

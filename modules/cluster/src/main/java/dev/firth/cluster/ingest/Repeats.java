@@ -140,7 +140,7 @@ public final class Repeats {
           new Answer.Refusal(
               ErrorCode.CONFLICT,
               used
-                  + " by a write whose rows cannot be compared with these. New rows need a new ID. If these are that write's, do not send them under another ID: look for them in the table.");
+                  + " by a write whose rows cannot be compared with these. New rows need a new ID. If these are that write's, it was stored: do not send them under a new ID, but look for them in the table.");
       case RETRY -> throw new IllegalArgumentException("A retry is not refused");
     };
   }

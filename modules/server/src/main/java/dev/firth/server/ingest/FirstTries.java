@@ -1,5 +1,6 @@
 package dev.firth.server.ingest;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.rows.Conversion;
@@ -37,6 +38,9 @@ import org.apache.commons.codec.digest.DigestUtils;
 public final class FirstTries {
   private static final List<ErrorCode> IN_DOUBT =
       List.of(ErrorCode.ID_REUSED, ErrorCode.CONFLICT, ErrorCode.INVALID, ErrorCode.TOO_LARGE);
+
+  private static final String IF_A_REPEAT =
+      " The table has a write with this ID. If this repeats it, as after an upgrade, then it is stored: do not send it under a new ID.";
 
   private final Intake intake;
 
@@ -148,10 +152,16 @@ public final class FirstTries {
         schemaId == Collections.max(layout.schemas().keySet())
             ? List.of(layout)
             : List.of(layout.upTo(schemaId), layout);
+    List<WriteRules> history = new ArrayList<>(layout.rules().history());
+    history.addAll(
+        history.stream()
+            .filter(WriteRules::rescuesRows)
+            .map(WriteRules::withWholeStructs)
+            .toList());
     List<Supplier<Target>> readings = new ArrayList<>();
     for (int specId : specs) {
       for (StreamLayout naming : namings) {
-        for (WriteRules rules : layout.rules().history()) {
+        for (WriteRules rules : history) {
           readings.add(
               () ->
                   new Target(
@@ -166,18 +176,14 @@ public final class FirstTries {
         .iterator();
   }
 
-  /** An upgrade can change how a bad row is rescued, and a new ID would then double the write. */
+  /** An upgrade can change how a write is converted, and a new ID would then double it. */
   private static Receipt explained(Receipt refusal) {
-    if (!(refusal.error() instanceof Receipt.Problem problem)
-        || !refusal.isRefused(ErrorCode.ID_REUSED)) {
-      return refusal;
-    }
-    String advice =
-        " If this repeats a write with bad rows from before an upgrade, it was written: do not send it again.";
+    Receipt.Problem problem = requireNonNull(refusal.error());
+    String message = problem.message().replaceFirst("\\.?$", ".") + IF_A_REPEAT;
     return Receipt.of(
-        refusal.id(),
-        new Answer.Refusal(
-            ErrorCode.ID_REUSED, problem.message() + advice, refusal.firstSchemaId()));
+            refusal.id(),
+            new Answer.Refusal(ErrorCode.parse(problem.code()), message, refusal.firstSchemaId()))
+        .listing(refusal.badRows());
   }
 
   /** Has each distinct reading of one write compared with its first try. */
