@@ -264,6 +264,17 @@ def test_a_pipe_of_csv_rescues_a_bad_row_with_its_other_cells(
     assert len(rows) == 200
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only files and JSON add columns")
+def test_a_pipe_of_csv_adds_a_column(cluster: DevCluster, table: str) -> None:
+    add = "--set=firth.unknown-fields=add"
+    cluster.firth("table", "create", table, "robot string", "--key=robot", add)
+    with piping(cluster, table) as command:
+        notes = command.communicate(b"robot,speed\nr,1.5\n", timeout=120)[1]
+        assert command.returncode == 0, notes
+
+    assert cluster.read(table, 1)["speed"].to_pylist() == [1.5]
+
+
 def test_a_pipe_ends_at_a_line_that_its_table_refuses(cluster: DevCluster, table: str) -> None:
     add = "--set=firth.unknown-fields=add"
     cluster.firth("table", "create", table, "robot string, n long", "--key=robot", add)

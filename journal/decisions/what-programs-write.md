@@ -78,4 +78,16 @@ A second pair of samples was saved in 77 and 55 ways, for `firth import`, `firth
 
 A node reads no CSV, so the pipe hands it the row as JSON: the cells that fit in their standard spelling, and the bad one as it came. A row with too few or too many cells goes as one string, since no cell has a sure column. A value that only an inferred column refuses, such as `0012` for a `long`, goes in a list, or the node would convert it and call the row good. A value that asks for an option still ends the pipe, as all its like would be bad too. Sending the raw line was simpler, but lost the key, by which an erasure finds the row.
 
-**Not done.** A JSON key that first appears beyond the sample still stops an import.
+## Not done
+
+A JSON key that first appears beyond the sample still stops an import. Three more faults were looked at again before the release, and each has a test that is expected to fail.
+
+| Fault | Option | Why not |
+|---|---|---|
+| A pipe of CSV is refused for a new column | Send its rows as JSON, for a node to add the column | CSV does not say whether `12` is a number. A node's column is not marked as inferred, so a later `0012` would become 12 in silence. |
+| | Add it from the pipe's sample, as for a file | A live pipe's sample is often its header and one line, so `0` would make a `long` for good. The refusal comes before any row is written, and names the column. |
+| A first `"speed": 0` makes a `long` | Doubles by default | Programs that follow 0.5.0's manual expect longs, and a later count above 2^53 would be bad |
+| | Widen it | Iceberg has no promotion from `long` to `double`, so engines could not read the old files. The refusal of `--widen` says how to replace the column. |
+| An import's small files stay | [See above](#upkeep) | A merged file must still count as imported for `--replace` and followers, and as a node's for the collector. No stored field says both, and the formats are fixed. |
+
+The tests are `test_a_pipe_of_csv_adds_a_column`, `ConversionTest.aNewColumnWhoseFirstValueIsWholeTakesLaterFractions` and `ImportedFilesTest`.

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.firth.rows.text.JsonRow;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.TypedJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConversionTest {
   private static final RowSchema STRICT =
@@ -402,6 +404,18 @@ class ConversionTest {
                 .map(Layouts.widened(table, JsonRows.of(body, true)).schema()::findType)
                 .toList())
         .hasToString("[double, double, long]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first value makes a long, which Iceberg cannot widen to a double",
+      withExceptions = FirthException.class)
+  void aNewColumnWhoseFirstValueIsWholeTakesLaterFractions() {
+    byte[] parked = bytes("{'key':'a','seq':1,'v':0}");
+    byte[] driving = bytes("{'key':'a','seq':2,'v':0.25}");
+    RowSchema table = Layouts.widened(ADDING, JsonRows.of(parked, true));
+
+    assertThat(JsonRows.parse(table, driving, true)).hasSize(1);
   }
 
   @ParameterizedTest
