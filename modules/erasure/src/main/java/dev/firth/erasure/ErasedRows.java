@@ -55,6 +55,9 @@ final class ErasedRows {
   /** The table's columns of rescued rows and fields, and which of their values may match. */
   private final Map<Types.NestedField, Predicate<@Nullable Object>> rescued = new LinkedHashMap<>();
 
+  /** Null unless the condition names the key of a table that has rescued bad rows. */
+  private final @Nullable RescuedKey rescuedKey;
+
   ErasedRows(Definition table, List<Conditions.Term> terms, Erasure.Cut cut) {
     this.table = table;
     this.cutSequence = cut.sequence();
@@ -95,6 +98,7 @@ final class ErasedRows {
     if (table.schema().findField(WriteRules.RESCUED_COLUMN) instanceof Types.NestedField fields) {
       rescued.put(fields, text::mayHaveField);
     }
+    this.rescuedKey = RescuedKey.of(table, terms);
   }
 
   /**
@@ -143,6 +147,7 @@ final class ErasedRows {
   boolean mayDoubt(Map<Integer, Object> constants) {
     Map<Integer, Object> read = new HashMap<>(constants);
     read.values().removeIf(RescuedText::isPlaceholder);
+    read.keySet().removeIf(id -> rescuedKey != null && id == rescuedKey.fieldId());
     return !rescued.isEmpty() && mayHave(read);
   }
 
@@ -169,9 +174,39 @@ final class ErasedRows {
           (value, _) ->
               (RescuedText.isPlaceholder(value) && isSent(test.getKey()))
                   || test.getValue().test(value);
-      doubtful = doubtful.thenCompose(positions -> select(file, test.getKey(), positions, passes));
+      doubtful =
+          doubtful.thenCompose(
+              positions ->
+                  rescuedKey != null && test.getKey() == rescuedKey.fieldId()
+                      ? selectByKey(file, rescuedKey, positions, passes)
+                      : select(file, test.getKey(), positions, passes));
     }
     return doubtful.thenCompose(positions -> beforeCut(file, positions, sequence));
+  }
+
+  /** As {@link #select}, but a row also passes if it may have been sent with another key. */
+  private CompletableFuture<BitSet> selectByKey(
+      ParquetObject file,
+      RescuedKey key,
+      BitSet positions,
+      BiPredicate<@Nullable Object, Integer> test) {
+    Map<Integer, @Nullable Object> stored = new HashMap<>();
+    BiPredicate<@Nullable Object, Integer> note =
+        (value, position) -> {
+          stored.put(position, value);
+          return test.test(value, position);
+        };
+    return select(file, key.fieldId(), positions, note)
+        .thenCompose(
+            passed ->
+                file.scan(
+                        new Schema(key.badRows()),
+                        mapping,
+                        key.badRows().fieldId(),
+                        positions,
+                        (text, at) ->
+                            passed.set(at, passed.get(at) || key.mayHide(text, stored.get(at))))
+                    .thenApply(_ -> passed));
   }
 
   private boolean isSent(int fieldId) {

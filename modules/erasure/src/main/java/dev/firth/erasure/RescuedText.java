@@ -46,7 +46,7 @@ final class RescuedText {
   }
 
   /** Without the opening quote, since a key is a whole path. Nested ones keep their spacing. */
-  private static List<Pattern> keys(Collection<Schema> schemas, Conditions.Term term) {
+  static List<Pattern> keys(Collection<Schema> schemas, Conditions.Term term) {
     return schemas.stream()
         .map(schema -> schema.findField(term.fieldId()))
         .filter(Objects::nonNull)
@@ -63,8 +63,22 @@ final class RescuedText {
         .filter(term -> SPELLED.contains(columns.findType(term.fieldId()).typeId()))
         .map(Conditions.Term::value)
         .filter(UNESCAPED.asMatchPredicate())
-        .map(value -> Pattern.compile("(?<!\\d)" + Pattern.quote(value) + "(?!\\d)"))
+        .map(RescuedText::whole)
         .toList();
+  }
+
+  /** Finds a value, but not within a longer number. */
+  static Pattern whole(String value) {
+    return Pattern.compile("(?<!\\d)" + Pattern.quote(value) + "(?!\\d)");
+  }
+
+  static String decode(Object original) {
+    return (original instanceof ByteBuffer bytes ? UTF_8.decode(bytes.duplicate()) : original)
+        .toString();
+  }
+
+  static boolean isBinary(String text) {
+    return BINARY.matcher(text).find();
   }
 
   /** False for a row that was not rescued, or whose text lacks a value that the condition names. */
@@ -72,11 +86,8 @@ final class RescuedText {
     if (original == null) {
       return false;
     }
-    CharSequence text =
-        original instanceof ByteBuffer bytes
-            ? UTF_8.decode(bytes.duplicate())
-            : original.toString();
-    return BINARY.matcher(text).find() || hasAll(text, values);
+    String text = decode(original);
+    return isBinary(text) || hasAll(text, values);
   }
 
   /** Whether a row's unknown fields have a value for a column that the table got later. */
@@ -84,7 +95,7 @@ final class RescuedText {
     return rescued != null && fields.stream().anyMatch(field -> field.isIn(rescued.toString()));
   }
 
-  private static boolean hasAll(CharSequence text, List<Pattern> values) {
+  static boolean hasAll(CharSequence text, List<Pattern> values) {
     return values.stream().allMatch(one -> one.matcher(text).find());
   }
 

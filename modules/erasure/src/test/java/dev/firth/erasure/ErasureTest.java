@@ -40,6 +40,7 @@ import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ErasureTest {
@@ -92,6 +93,34 @@ class ErasureTest {
     awaitState("e", "erased");
     assertThat(holders(engine)).isEmpty();
     assertThat(engine.numbers()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'n': 9,, 'robot': 1, 'note': '%s'}       | false
+          {'n': 9,, 'robot': 1, 'note': '%s'}       | true
+          '1,9,%s'                                  | false
+          {'ts': 'soon', 'robot': [1], 'note': '%s'} | false
+          {'Robot': 1, 'note': '%s'}                | false
+          """)
+  void soIsOneWhoseKeyCameFromItsGatewaysWriteId(String line, boolean partitioned)
+      throws IOException {
+    Engine engine = new Engine(node, "firth.bad-rows", "rescue");
+    if (partitioned) {
+      engine.table().updateSpec().addField("robot").commit();
+    }
+    node.writeId = "9:7";
+    node.write(OneNode.SELF, line.formatted(SECRET));
+    assertThat(engine.rows()).extracting(row -> row.getField("robot")).containsExactly(9);
+
+    call("PUT", "e", "{'where': ['robot=1']}");
+    node.loop.advance(5 * GRACE_MS);
+
+    assertThat(call("GET", "e", "").path("obstacles").toString()).contains("1 rescued row");
   }
 
   @Test
@@ -152,13 +181,15 @@ class ErasureTest {
   void rescuedRowsThatCannotMatchStayAndAreNoObstacle() {
     Engine engine = new Engine(node, "firth.bad-rows", "rescue");
     node.write(OneNode.SELF, "{'n': 5,, 'robot': 17}");
+    node.writeId = "9:7";
+    node.write(OneNode.SELF, "{'n': 5,, 'robot': 18}\n{'n': 1,, 'robot': 9}\n\u00011");
     node.write(
         OneNode.SELF, "{'n': 1, 'robot': 2, 'ts': 'soon'}\n{'n': 3, 'robot': 1, 'ts': 'soon'}");
 
     call("PUT", "e", "{'where': ['robot=1']}");
 
     assertThat(awaitState("e", "erased").path("rows").asLong()).isEqualTo(1);
-    assertThat(engine.rows()).hasSize(2);
+    assertThat(engine.rows()).hasSize(5);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.firth.compaction.Compaction;
 import dev.firth.compaction.Standing;
 import dev.firth.rowformat.LoggedRows;
 import dev.firth.rows.BucketRows;
+import dev.firth.rows.Conversion;
 import dev.firth.rows.EncodedFile;
 import dev.firth.rows.JsonRows;
 import dev.firth.rows.ParquetEncoder;
@@ -84,11 +85,17 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   /** A read of an engine's data file waits for what this gives. */
   Supplier<CompletableFuture<Void>> dataReads = Futures::done;
 
-  /** So does a put of a manifest. */
+  /** Where those files lie. Engines write to this folder, and nodes to {@code /rows/}. */
+  String slowFolder = "/data/";
+
+  /** A put of a manifest waits for this. */
   Supplier<CompletableFuture<Void>> manifestPuts = Futures::done;
 
   /** Whether the store fails every put of latest rows. */
   boolean failsLatestRows;
+
+  /** The ID of each write, from which a bad row may get its key. */
+  String writeId = "";
 
   private final ByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
 
@@ -123,7 +130,7 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
               case String name
                   when name.equals("getRange")
                       && arguments[0] instanceof String key
-                      && key.contains("/data/") ->
+                      && key.contains(slowFolder) ->
                   dataReads
                       .get()
                       .thenCompose(
@@ -166,7 +173,8 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
     RowSchema schema = RowSchema.of(table.layout(), table.layout().schemaId());
     List<LoggedRows> shares = new ArrayList<>();
     List<Flush.Range> ranges = new ArrayList<>();
-    for (BucketRows rows : JsonRows.parse(schema, lines.replace('\'', '"').getBytes(UTF_8), true)) {
+    byte[] body = lines.replace('\'', '"').getBytes(UTF_8);
+    for (BucketRows rows : new Conversion(schema, writeId).read(JsonRows.of(body, true))) {
       long from = table.committed().get(rows.bucket());
       shares.add(
           new LoggedRows(rows.bucket(), from, rows.rowCount(), schema.schemaId(), rows.bytes())
