@@ -52,6 +52,8 @@ A slice decodes its row group from the start, so the last version's group of 400
 
 At the limit, 400,000 rows of 300 random bytes made 105 MB, which was up to 17.6 s old. With 460,000 the table was withdrawn, and the source went on.
 
+Files count as well as rows. In `LatestRowsTest`, on a simulated clock where only reads of data files take time, 200 ms each, a version comes every 1.8 s for 54 s. With 64, 96, 128 and 256 files in each, the rows were up to 7.4, 7.4, 18.6 and 44.6 s old. Sixteen lanes read 80 files a second. The last case is the known issue's expected failure. The cost in CPU has no test, since that would time the machine.
+
 ## Tests
 
 `LatestRowsStoriesTest` compares every version with a query of its source, through all the simulation's kinds of trouble. `LatestRowsTest` does so after random deletes, appends, compactions and changes of schema.

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -130,12 +131,14 @@ final class LatestUpkeep {
         .thenCompose(_ -> update(source))
         .exceptionallyCompose(
             error -> {
-              if (!isObstacle(error)) {
+              Throwable cause = Futures.cause(error);
+              if (!(obstacleIn(cause) instanceof String reason)) {
                 return failedFuture(error);
               }
-              String reason = String.valueOf(Futures.cause(error).getMessage());
               LOG.warn(
-                  "The latest rows of {} are not being kept: {}", source.table().ref(), reason);
+                  "The latest rows of {} are not being kept: {}",
+                  source.table().ref(),
+                  cause.toString());
               return tables.withdraw(source, reason);
             });
   }
@@ -186,8 +189,13 @@ final class LatestUpkeep {
         .thenRun(() -> context.count("latest_rounds", 1));
   }
 
-  private static boolean isObstacle(Throwable error) {
-    return Futures.cause(error) instanceof ObstacleException
-        || (Futures.cause(error) instanceof FirthException e && e.code() == ErrorCode.TOO_LARGE);
+  /** Null for a trouble that may pass. A reason is stored, so it must not quote a row. */
+  private static @Nullable String obstacleIn(Throwable cause) {
+    return switch (cause) {
+      case ObstacleException obstacle -> obstacle.getMessage();
+      case FirthException e -> e.code() == ErrorCode.TOO_LARGE ? e.getMessage() : null;
+      case RuntimeException _ -> "The node's log has an error: " + cause.getClass().getName();
+      default -> null;
+    };
   }
 }

@@ -51,7 +51,7 @@ final class LatestWinners {
   LatestWinners(Loop loop, Definition table, int orderId, LongConsumer charge) {
     this.loop = loop;
     this.table = table;
-    this.schema = TypeUtil.join(table.schema(), new Schema(LatestWriter.ORIGIN));
+    this.schema = TypeUtil.join(table.schema(), new Schema(LatestWriter.originIn(table)));
     this.orderId = orderId;
     this.charge = charge;
   }
@@ -89,7 +89,7 @@ final class LatestWinners {
     if (input.source == null) {
       add(
           columns,
-          LatestWriter.ORIGIN.fieldId(),
+          LatestWriter.ORIGIN_ID,
           (value, at) -> origins[at - from] = value instanceof Long n ? n : 0);
     }
     Callable<Boolean> compare =

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,23 +41,8 @@ import org.jspecify.annotations.Nullable;
 final class LatestWriter {
   private static final String CREATED_BY = "firth-latest version 1";
 
-  /** A last column for each row's origin. No table has its ID, so readers skip it. */
-  static final Types.NestedField ORIGIN =
-      Types.NestedField.required(2_000_000_000, "_firth_origin", Types.LongType.get());
-
-  private static final SchemaElement ORIGIN_ELEMENT =
-      new SchemaElement(ORIGIN.name())
-          .setField_id(ORIGIN.fieldId())
-          .setType(Type.INT64)
-          .setRepetition_type(FieldRepetitionType.REQUIRED);
-
-  private static final StandardColumn ORIGIN_COLUMN =
-      new StandardColumn(
-          ORIGIN.name(),
-          ORIGIN_ELEMENT,
-          ORIGIN.type(),
-          ORIGIN_ELEMENT,
-          new StandardColumn.Place(List.of(ORIGIN.name()), 0, 0));
+  /** The ID of a last column, for each row's origin. Tables lack it, so readers skip it. */
+  static final int ORIGIN_ID = 2_000_000_000;
 
   /** What a column's writer takes before it has a value. */
   private static final int WRITER_BYTES = 4 << 10;
@@ -64,13 +50,12 @@ final class LatestWriter {
   private static final int CHARGED_AT_BYTES = 64 << 10;
 
   /** A row group that is being written. */
-  private static final class Group {
+  private final class Group {
     final List<ChunkWriter> columns;
     long rows;
 
     Group(List<StandardColumn> schema) {
-      columns =
-          Stream.concat(schema.stream(), Stream.of(ORIGIN_COLUMN)).map(ChunkWriter::new).toList();
+      columns = Stream.concat(schema.stream(), Stream.of(origin)).map(ChunkWriter::new).toList();
     }
   }
 
@@ -78,6 +63,7 @@ final class LatestWriter {
   private final Definition table;
   private final LongConsumer charge;
   private final List<Schema> copied;
+  private final StandardColumn origin;
 
   /** For each lane, its row groups by their schemas. */
   private final List<Map<List<SchemaElement>, Group>> lanes = new ArrayList<>();
@@ -88,9 +74,28 @@ final class LatestWriter {
     this.table = table;
     this.charge = charge;
     this.copied = withDroppedMembers(table);
+    String name = originIn(table).name();
+    SchemaElement element =
+        new SchemaElement(name)
+            .setField_id(ORIGIN_ID)
+            .setType(Type.INT64)
+            .setRepetition_type(FieldRepetitionType.REQUIRED);
+    var place = new StandardColumn.Place(List.of(name), 0, 0);
+    this.origin = new StandardColumn(name, element, Types.LongType.get(), element, place);
     while (lanes.size() < laneCount) {
       lanes.add(new LinkedHashMap<>());
     }
+  }
+
+  /** Copied columns keep their stored names, so its name is one that no column has ever had. */
+  static Types.NestedField originIn(Definition table) {
+    Collection<Schema> schemas = table.schemas().values();
+    String name =
+        Stream.iterate("_firth_origin", taken -> taken + "_")
+            .filter(free -> schemas.stream().allMatch(s -> s.findField(free) == null))
+            .findFirst()
+            .orElseThrow();
+    return Types.NestedField.required(ORIGIN_ID, name, Types.LongType.get());
   }
 
   /**
@@ -193,11 +198,11 @@ final class LatestWriter {
     };
   }
 
-  private static List<SchemaElement> withOrigin(List<SchemaElement> schema) {
+  private List<SchemaElement> withOrigin(List<SchemaElement> schema) {
     List<SchemaElement> all = new ArrayList<>(schema);
     all.set(
         0, schema.getFirst().deepCopy().setNum_children(schema.getFirst().getNum_children() + 1));
-    all.add(ORIGIN_ELEMENT);
+    all.add(origin.stored());
     return all;
   }
 }

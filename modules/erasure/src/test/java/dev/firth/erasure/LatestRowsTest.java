@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.naturalOrder;
 import static java.util.Comparator.nullsFirst;
+import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.firth.runtime.Timing;
 import dev.firth.store.Listed;
 import dev.firth.tables.latest.LatestTables;
 import dev.firth.wire.TableName;
@@ -22,19 +24,24 @@ import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.Record;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The table of each key's latest row, beside all that can happen to its source. */
 class LatestRowsTest {
   private static final long GRACE_MS = 120_000;
   private static final long ROUND_MS = 4_000;
+  private static final String THROUGH = "firth.complete-through-ms";
   private static final String BY = "firth.latest-by";
 
   private final OneNode node = new OneNode(GRACE_MS);
@@ -260,6 +267,71 @@ class LatestRowsTest {
     assertThat(latest.rows())
         .filteredOn(row -> row.getField("stops") instanceof List<?> stops && stops.size() == 2)
         .hasSize(1);
+  }
+
+  @Test
+  void aColumnMayHaveTheNameOfTheirOwnLastOne() {
+    begin("n");
+    write("{'robot': 1, 'n': 1}");
+    source.table().updateSchema().addColumn("_firth_origin", Types.StringType.get()).commit();
+    write("{'robot': 2, 'n': 1, '_firth_origin': 'north'}");
+    assertEqualsQuery();
+
+    source.table().updateSchema().renameColumn("_firth_origin", "depot").commit();
+    write("{'robot': 3, 'n': 1, 'depot': 'south'}");
+
+    assertEqualsQuery();
+  }
+
+  @Test
+  void aRoundThatFailsByItselfWithdrawsThem() {
+    begin("n");
+    write("{'robot': 1, 'n': 1, 'note': 'old'}");
+    // The round's own column has this ID.
+    Schema clashing = new Schema(optional(2_000_000_000, "odd", Types.IntegerType.get()));
+    TableMetadata base = source.refresh();
+    source.commit(base, base.updateSchema(TypeUtil.join(base.schema(), clashing)));
+    write("{'robot': 1, 'n': 2, 'note': 'new'}");
+    assertThatThrownBy(latest::rows).hasMessageContaining("not being kept");
+
+    source.table().updateSchema().deleteColumn("odd").commit();
+    node.loop.advance(ROUND_MS);
+
+    assertThat(notes()).containsExactly("new");
+  }
+
+  @Test
+  void theyAreUnder15SecondsOldWhenEachVersionHas64Files() {
+    assertThat(greatestAgeMs(64)).isLessThan(15_000);
+  }
+
+  /** As when each of 64 owners flushes into four partitions. */
+  @Test
+  @ExpectedToFail("Latest rows can be over 15 s old under a busy source")
+  void theyAreUnder15SecondsOldWhenEachVersionHas256Files() {
+    assertThat(greatestAgeMs(256)).isLessThan(15_000);
+  }
+
+  /** Only reads of data files take time here, and each takes as long as the slowest trips. */
+  private long greatestAgeMs(int filesInVersion) {
+    begin("n", "firth.compaction.enabled", "false");
+    source.table().updateSpec().addField("robot").commit();
+    node.slowFolder = "/rows/";
+    node.dataReads = () -> node.loop.sleep(200);
+    long greatest = 0;
+    for (int n = 0; n < 30; n++) {
+      String row = "{'robot': %d, 'n': " + n + "}";
+      node.write(
+          OneNode.SELF,
+          String.join("\n", IntStream.range(0, filesInVersion).mapToObj(row::formatted).toList()));
+      node.loop.advance(Timing.TICK_MS);
+      if (n > 0) {
+        String through = latest.table().currentSnapshot().summary().get(THROUGH);
+        greatest =
+            Math.max(greatest, through == null ? 0 : node.loop.wallMs() - Long.parseLong(through));
+      }
+    }
+    return greatest;
   }
 
   @Test
