@@ -32,9 +32,9 @@ def csv(path: Path, rows: range, last: str = "") -> str:
 
 
 @contextlib.contextmanager
-def piping(cluster: DevCluster, table: str) -> Iterator[subprocess.Popen[bytes]]:
+def piping(cluster: DevCluster, table: str, *options: str) -> Iterator[subprocess.Popen[bytes]]:
     with subprocess.Popen(
-        [ROOT / "bin" / "firth", "write", table],
+        [ROOT / "bin" / "firth", "write", table, *options],
         env={**clean_environment(), **cluster.environment()},
         stdin=subprocess.PIPE,
         stderr=subprocess.PIPE,
@@ -273,6 +273,73 @@ def test_a_pipe_of_csv_adds_a_column(cluster: DevCluster, table: str) -> None:
         assert command.returncode == 0, notes
 
     assert cluster.read(table, 1)["speed"].to_pylist() == [1.5]
+
+
+def pipe_to_rescue(
+    cluster: DevCluster, table: str, columns: str, lines: list[str], *options: str
+) -> tuple[int, str]:
+    """The command's exit status and notes."""
+    cluster.firth("table", "create", table, columns, "--key=robot", "--set=firth.bad-rows=rescue")
+    with piping(cluster, table, *options) as command:
+        notes = command.communicate("\n".join([*lines, ""]).encode(), timeout=120)[1]
+    return command.returncode, notes.decode()
+
+
+def test_a_rescued_rows_cells_are_read_as_any_other_rows(cluster: DevCluster, table: str) -> None:
+    columns = "n long, robot string, code int, on boolean, stops list<int>, eur decimal(9,2)"
+    columns += ", km double"
+    good = ["0", " r", " 0103", " 1", "[1]", " 1,50", " 2,5"]
+    # JSON would take the last two, and round one of them.
+    misfits = {0: "x", 5: "1.50", 6: "12345678901234567891"}
+    bad_cells = [{0}, {5}, {6}, {0, 5, 6}]
+    odd = [[misfits[i] if i in bad else cell for i, cell in enumerate(good)] for bad in bad_cells]
+    lines = ["n; robot; code; on; stops; eur; km"]
+    lines += [";".join(row).replace(";[", "; [") for row in [*[good] * 30, *odd]]
+
+    status, notes = pipe_to_rescue(cluster, table, columns, lines, "--decimal-mark=comma")
+
+    assert status == 0, notes
+    rows = cluster.read(table, 34).sort_by("_offset")
+    assert [bool(reason) for reason in rows["_bad_reason"].to_pylist()[29:]] == [False] + [True] * 4
+    values = [list(row.values())[: len(good)] for row in rows.to_pylist()]
+    assert values[0][1:5] == ["r", 103, True, [1]]
+    assert values[30:] == [
+        [None if i in bad else value for i, value in enumerate(values[0])] for bad in bad_cells
+    ]
+
+
+@pytest.mark.parametrize(
+    ("odd", "refusal"),
+    [
+        (['r,"torn', "r,a,1,2", 'r,5",1,far'], "joins lines that could be rows"),
+        (["robot,note,lon,lat"], "another header"),
+        (["\ufeffrobot,note,lon,height"], "another header"),
+    ],
+)
+def test_a_line_that_would_spoil_good_rows_ends_a_pipe_that_rescues(
+    cluster: DevCluster, table: str, odd: list[str], refusal: str
+) -> None:
+    header, good = "robot,note,lat,lon", 'r,"a b",1,2'
+    lines = [header, *[good] * 30, header, 'r,"two\nlines",1,far', good, *odd, good]
+
+    columns = "robot string, note string, lat double, lon double"
+    status, notes = pipe_to_rescue(cluster, table, columns, lines)
+
+    assert status == 1
+    assert "line 36: " in notes
+    assert refusal in notes
+    assert cluster.read(table, 33).num_rows == 33
+
+
+def test_a_pipe_into_a_wide_table_goes_on_past_a_bad_row(cluster: DevCluster, table: str) -> None:
+    columns = ", ".join(["robot string, n long", *(f"{'c' * 100}{i} int" for i in range(100))])
+    lines = ["robot,n", *("r,x" if n == 30 else f"r,{n}" for n in range(10_000))]
+
+    status, notes = pipe_to_rescue(cluster, table, columns, lines)
+
+    assert status == 0, notes
+    numbers = cluster.read(table, 10_000).sort_by("_offset")["n"].to_pylist()
+    assert numbers == [None if n == 30 else n for n in range(10_000)]
 
 
 def test_a_pipe_ends_at_a_line_that_its_table_refuses(cluster: DevCluster, table: str) -> None:

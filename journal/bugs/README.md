@@ -211,6 +211,9 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [An erasure passed over rescued fields](erasure-passed-over-rescued-fields.md)
 - [An erasure missed a rescued field with a space before its colon](erasure-missed-a-spaced-field.md)
 - [The latest rows lost a list whose old fields were dropped](latest-rows-lost-a-list.md)
+- [The latest rows stood still, and passed for current](latest-rows-stood-still.md)
+- [An erasure trusted a key that came from a write's ID](erasure-trusted-a-key-from-an-id.md)
+- [A pipe's rescue of CSV stored wrong values, and went on where it should stop](rescued-csv-was-read-as-json.md)
 - [One table's collector deleted files that another had added](borrowed-files-deleted.md)
 - [A step of a node's clock cut the grace period short](clock-step-cut-grace.md)
 - [An erasure left a partition's value on the store](erase-left-partition-values.md)

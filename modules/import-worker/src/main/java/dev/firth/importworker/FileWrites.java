@@ -494,17 +494,23 @@ public final class FileWrites {
 
     @Override
     public void acceptMisfit(TextRows before, byte[] line) {
-      before.moveTo(lines);
+      before.moveTo(lines, this::sendIfFull);
       lines.writeBytes(line);
       lines.write('\n');
-      if (++misfits >= Conversion.MOST_BAD_ROWS / 2 || lines.size() >= MOST_LINE_BYTES) {
+      misfits++;
+      sendIfFull();
+    }
+
+    /** JSON names every column in each row, so one write's rows may need many. */
+    private void sendIfFull() {
+      if (misfits >= Conversion.MOST_BAD_ROWS / 2 || lines.size() >= MOST_LINE_BYTES) {
         sendLines();
       }
     }
 
     /** It waits for the earlier writes and for this one, which keeps their order. */
     void sendLines() {
-      if (misfits == 0) {
+      if (lines.size() == 0) {
         return;
       }
       settle();
@@ -527,7 +533,7 @@ public final class FileWrites {
     @Override
     public void accept(TextRows rows) {
       if (holdsMisfits()) {
-        rows.moveTo(lines);
+        rows.moveTo(lines, this::sendIfFull);
         sendLines();
         return;
       }

@@ -67,6 +67,12 @@ public final class JsonRowWriter {
     return end;
   }
 
+  /** As {@link #writeRow}, for one value. */
+  public void writeValue(Field field, ByteBuffer rows, int at) {
+    write(field, rows, at);
+    flush();
+  }
+
   /** As {@link #writeRow}, with {@code _bucket}, {@code _offset} and a line feed. */
   int writeLine(ByteBuffer rows, int at, int bucket, long offset) {
     int end = writeStruct(row, omitted, rows, at);
@@ -86,9 +92,7 @@ public final class JsonRowWriter {
       return (String) RowBytes.value(key, rows, at);
     }
     Bytes json = new Bytes(64);
-    JsonRowWriter writer = new JsonRowWriter(key, Set.of(), json::put);
-    writer.write(key, rows, at);
-    writer.flush();
+    new JsonRowWriter(key, Set.of(), json::put).writeValue(key, rows, at);
     int quote = json.array()[0] == '"' ? 1 : 0;
     return new String(json.array(), quote, json.size() - 2 * quote, UTF_8);
   }

@@ -110,10 +110,11 @@ public final class TextRows {
   }
 
   /** Prints the rows as lines of JSON, and forgets them. */
-  public void moveTo(ByteArrayOutputStream lines) {
+  public void moveTo(ByteArrayOutputStream lines, Runnable afterEach) {
     JsonRowWriter json = kept == 0 ? null : new JsonRowWriter(row(), Set.of(), lines::write);
-    for (int at = 0; json != null && at < kept; lines.write('\n')) {
+    for (int at = 0; json != null && at < kept; afterEach.run()) {
       at = json.writeRow(view(), at);
+      lines.write('\n');
     }
     clear();
   }

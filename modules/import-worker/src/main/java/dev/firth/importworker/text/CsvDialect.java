@@ -354,7 +354,9 @@ final class CsvDialect implements Dialect {
               || !options.skipColumns().isEmpty()) {
             throw new BadLine(record.line(), bad);
           }
-          feed.addMisfit(CsvMisfit.line(record, cells, text, syntax.delimiter(), bad));
+          CsvMisfit misfit = new CsvMisfit(record, text, syntax.delimiter(), bad);
+          misfit.requireHarmless(header == null ? width : header.width(), header);
+          feed.addMisfit(misfit.line(feed.row(), cells));
           break;
         }
         Field row = feed.row();

@@ -3,55 +3,100 @@ package dev.firth.importworker.text;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.util.RawValue;
 import dev.firth.rowformat.BadValue;
+import dev.firth.rowformat.Bytes;
 import dev.firth.rowformat.Field;
+import dev.firth.rowformat.JsonText;
 import dev.firth.rowformat.Kind;
-import dev.firth.runtime.Json;
+import dev.firth.rowformat.TimeRules;
+import dev.firth.rows.JsonRowWriter;
+import dev.firth.rows.text.RowParser;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a bad CSV record into a line of JSON that a node finds bad too, and so rescues. */
-final class CsvMisfit {
-  private CsvMisfit() {}
-
-  /** If the record's shape is wrong, no cell has a sure column, and the line is one string. */
-  static byte[] line(CsvReplay record, CsvRows rows, CellText text, char delimiter, BadValue bad) {
+record CsvMisfit(CsvReplay record, CellText text, char delimiter, BadValue bad) {
+  /** Throws if to go on would cost good rows: those that it may enclose, or those that follow. */
+  void requireHarmless(int width, @Nullable CsvHeader header) {
     List<String> cells = record.cells();
-    ObjectNode row = Json.MAPPER.createObjectNode();
+    JoinedLines joined = new JoinedLines(delimiter, width);
+    for (int cell = 0; cell < cells.size(); cell++) {
+      char[] chars = cells.get(cell).toCharArray();
+      joined.addQuoted(cell, chars, 0, record.isQuoted(cell) ? chars.length : 0);
+    }
+    if (JoinedLines.REFUSAL.equals(bad.getMessage())) {
+      throw new BadLine(record.line(), bad);
+    } else if (joined.mayHoldLaterRows(cells.size())) {
+      throw new BadLine(record.line(), JoinedLines.TORN + ": " + bad.getMessage());
+    } else if (header != null && !CsvHeader.REPEATED.equals(bad.getMessage())) {
+      List<String> names = header.names().stream().map(n -> new String(text.spell(n))).toList();
+      long named =
+          cells.stream()
+              .map(String::strip)
+              .filter(cell -> !cell.isEmpty() && names.stream().anyMatch(cell::equalsIgnoreCase))
+              .count();
+      if (named >= Math.max(2, cells.size() / 2)) {
+        throw new BadLine(
+            record.line(), "it looks like another header, whose rows would fill the wrong columns");
+      }
+    }
+  }
+
+  /**
+   * A cell that fits goes as its value, and any other as it came. If the record's shape is wrong,
+   * no cell has a sure column, and the line is one string.
+   */
+  byte[] line(Field row, CsvRows rows) {
+    List<String> cells = record.cells();
+    Bytes line = new Bytes(256);
+    JsonRowWriter json = new JsonRowWriter(row, Set.of(), line::put);
     for (int cell = 0; cell < cells.size() && !bad.column().isEmpty(); cell++) {
-      if (rows.filledBy(cell) instanceof Field field) {
-        String name = new String(text.spell(field.name));
-        String value = cells.get(cell);
-        if (field.path.equals(bad.column()) && Lossless.isChange(bad)) {
-          // A node does not know that the column must keep its text, and would convert a string.
-          row.putArray(name).add(value);
-        } else if (field.kind == Kind.STRING || field.path.equals(bad.column())) {
-          row.put(name, value);
-        } else {
-          putStandard(row, name, field, value, rows.spelling());
+      if (rows.columnAt(cell) instanceof Field field) {
+        String sent = cells.get(cell);
+        try {
+          ByteBuffer value =
+              rows.valueAlone(cell, field, sent.toCharArray(), record.isQuoted(cell));
+          if (value.hasRemaining()) {
+            putName(field, line);
+            json.writeValue(field, value, value.position());
+          }
+        } catch (BadValue _) {
+          putName(field, line);
+          boolean inList = field.kind != Kind.STRING && fitsAsJson(row, field, sent);
+          JsonText.put(inList ? "[" : "", line);
+          putString(sent, line);
+          JsonText.put(inList ? "]" : "", line);
         }
       }
     }
-    String line =
-        (row.isEmpty() ? row.textNode(String.join("" + delimiter, cells)) : row).toString();
-    return line.getBytes(text instanceof CellText.Undecoded ? ISO_8859_1 : UTF_8);
+    if (line.size() == 0) {
+      putString(String.join("" + delimiter, cells), line);
+    } else {
+      line.putByte('}');
+    }
+    return line.toArray();
   }
 
-  private static void putStandard(
-      ObjectNode row, String name, Field field, String cell, Spelling spelling) {
+  /** A node knows nothing of the pipe's spelling, or that a column must keep its values' text. */
+  private static boolean fitsAsJson(Field row, Field field, String cell) {
     try {
-      String value = spelling.standard(field.type, field.path, cell);
-      if (Spelling.isNumber(field.type)
-          && value.matches("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d+)?")) {
-        row.putRawValue(name, new RawValue(value));
-      } else if (field.kind == Kind.BOOLEAN && value.matches("(?i)true|false")) {
-        row.put(name, Boolean.parseBoolean(value));
-      } else {
-        row.put(name, value);
-      }
+      new RowParser(row, new Bytes(16), TimeRules.STRICT).string(field, cell);
+      return true;
     } catch (BadValue _) {
-      row.put(name, cell);
+      return false;
     }
+  }
+
+  private static void putName(Field field, Bytes line) {
+    line.putByte(line.size() == 0 ? '{' : ',');
+    JsonText.quote(field.name, line);
+    line.putByte(':');
+  }
+
+  private void putString(String cell, Bytes line) {
+    byte[] bytes = cell.getBytes(text instanceof CellText.Undecoded ? ISO_8859_1 : UTF_8);
+    JsonText.quote(ByteBuffer.wrap(bytes), line);
   }
 }

@@ -32,6 +32,10 @@ final class CsvReplay extends CsvHandler<CsvReplay> {
     };
   }
 
+  boolean isQuoted(int cell) {
+    return quoted.get(cell);
+  }
+
   CsvReplay copy() {
     CsvReplay copy = new CsvReplay();
     copy.line = line;

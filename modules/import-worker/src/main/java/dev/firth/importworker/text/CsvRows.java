@@ -11,6 +11,7 @@ import dev.firth.rows.TextRows;
 import dev.firth.rows.text.PlainValues;
 import dev.firth.rows.text.RowParser;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -166,19 +167,6 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     return mayLackQuoting ? joinedLines : null;
   }
 
-  Spelling spelling() {
-    return spelling;
-  }
-
-  /** The column to which a cell of the record gives a value, whether or not that fits. */
-  @Nullable Field filledBy(int cell) {
-    return cell < width
-            && columns[cell] != null
-            && (values.array()[columnOf[cell] >>> 3] >>> (columnOf[cell] & 7) & 1) != 0
-        ? columns[cell]
-        : null;
-  }
-
   char mark() {
     return mark;
   }
@@ -210,6 +198,25 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     }
     out.put(values, starts[0], size);
     return size > 0;
+  }
+
+  @Nullable Field columnAt(int cell) {
+    return cell < width ? columns[cell] : null;
+  }
+
+  /**
+   * The checked value of a cell that has a column, apart from its record. It is empty for a null,
+   * and valid until the next call. Throws {@link BadValue} if it does not fit.
+   */
+  ByteBuffer valueAlone(int cell, Field field, char[] text, boolean quoted) {
+    beginRecord(line);
+    addUnusual(cell, field, text, 0, text.length, quoted);
+    if (problem != null) {
+      throw problem;
+    } else if (values.size() > starts[0]) {
+      new RowChecker(row, values.view()).value(field, starts[0]);
+    }
+    return values.view().position(starts[0]);
   }
 
   /** Adds the record if it is a row. A bad one is set aside if it may be, and else thrown. */

@@ -22,8 +22,6 @@ import org.apache.iceberg.types.Types;
  * the user chose may round a fraction, but no whole number.
  */
 public final class Lossless {
-  private static final String CHANGED = "' would be changed as a ";
-
   private static final String ODD_DIGIT =
       "Column '%s' has numbers such as %s, which is how RapidJSON prints the double %s. They are stored as such doubles. If their last digits count, use a decimal column, as with --schema";
 
@@ -178,11 +176,8 @@ public final class Lossless {
         .anyMatch(m -> m != null && m.offset() != null && !m.offset().equals(ZoneOffset.UTC));
   }
 
-  static boolean isChange(BadValue refusal) {
-    return refusal.getMessage().contains(CHANGED);
-  }
-
   private static BadValue changed(Field column, String text) {
-    return new BadValue(column, "'" + BadValue.shorten(text) + CHANGED + column.type);
+    return new BadValue(
+        column, "'%s' would be changed as a %s".formatted(BadValue.shorten(text), column.type));
   }
 }
