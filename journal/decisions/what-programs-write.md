@@ -67,6 +67,8 @@ The rest were changes made on purpose, or values kept as they were typed, such a
 
 A second pair of samples was saved in 77 and 55 ways, for `firth import`, `firth write FILE` and, as CSV, a pipe into a table that rescues rows. No value changed in silence, and each refusal named its cause. A new table takes `(3.25)`, `3.25-` and full-width digits as text, and a serial date as a number. The pipe rescues those rows, and ends only at a header that it cannot place, or at totals.
 
+A third pair, in 73 and 51 ways, went through `firth import`, `firth write FILE` and a pipe, on the build of 0.6.0. No value changed in silence. Two refusals were unclear, and are reworded: an import of an empty file asked only for a `--schema`, and a pipe of CSV with a new column was advised to set a property that its table already had.
+
 ## Where they meet other features
 
 - **Repeats.** Columns are added only for a write ID that is new. A retry is compared in its first try's schema. Kafka's retries are known by the bytes that were sent. A repeat of `firth write` is cut at the same rows after columns have been added.

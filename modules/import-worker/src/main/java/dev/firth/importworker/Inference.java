@@ -53,7 +53,12 @@ record Inference(Readers readers) {
     if (Widening.names(row).isEmpty()) {
       throw new FirthException(
           ErrorCode.INVALID,
-          "The inputs show no columns, from " + files.getFirst().uri() + " on. Give a --schema");
+          "The inputs show no columns, from %s on. %s"
+              .formatted(
+                  files.getFirst().uri(),
+                  files.stream().allMatch(file -> file.size() == 0)
+                      ? "They have no bytes, as after a failed export. For an empty table, give a --schema"
+                      : "Give a --schema"));
     }
     boolean anyText = shown.stream().anyMatch(Shown::text);
     if (anyText) {

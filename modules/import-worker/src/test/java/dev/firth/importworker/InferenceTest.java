@@ -58,6 +58,7 @@ class InferenceTest {
           at,load/s,kg/1,2.5 | line 2: this looks like units or a second header, and its 's' would make column 'at' text. Give --skip-rows 1
           at,load/,kg/,Avg/2027-01-05,2.5 | Give --skip-rows 2
           _offset,b/1,x | '_offset'
+          '' | They have no bytes
           {"id": 9007199254740993}/{"id": 0.5} | holds both large integer and double
           {"a.b": 1, "a": {"b": 2}} | multiple fields for name a.b
           """)

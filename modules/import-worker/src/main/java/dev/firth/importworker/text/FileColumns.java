@@ -239,7 +239,7 @@ public final class FileColumns implements RowFeed.RowCheck {
         ? new FirthException(
             refusal.code(),
             message
-                + ". Add it, or give --skip-column. With firth.unknown-fields=add, a new job adds the columns in its files' first rows")
+                + ". Add it, or give --skip-column. With firth.unknown-fields=add, a new job adds the columns in its files' first rows, but a pipe of CSV adds none")
         : refusal;
   }
 

@@ -51,22 +51,24 @@ public final class Lossless {
     RowParser.Screen strict = screen(options);
     Set<String> noted = ConcurrentHashMap.newKeySet();
     return (column, json) -> {
-      if (!options.isInferred(column) || !hasOddLastDigit(column, json)) {
+      if (column.kind != Kind.DOUBLE
+          || json.currentToken() != JsonToken.VALUE_NUMBER_FLOAT
+          || !options.isInferred(column)) {
         strict.check(column, json);
-      } else if (noted.add(column.path)) {
+      } else if (isChangedAsDouble(json)) {
         String text = json.getText();
-        notes.accept(ODD_DIGIT.formatted(column.path, text, Rounding.shortest(text)));
+        if (!Rounding.isGrisuText(text)) {
+          throw changed(column, text);
+        } else if (noted.add(column.path)) {
+          notes.accept(ODD_DIGIT.formatted(column.path, text, Rounding.shortest(text)));
+        }
       }
     };
   }
 
-  private static boolean hasOddLastDigit(Field column, JsonParser json) throws IOException {
-    if (column.kind != Kind.DOUBLE || json.currentToken() != JsonToken.VALUE_NUMBER_FLOAT) {
-      return false;
-    }
+  private static boolean isChangedAsDouble(JsonParser json) throws IOException {
     int from = json.getTextOffset();
     return !Rounding.surelyKeeps(json.getTextCharacters(), from, from + json.getTextLength())
-        && Rounding.isGrisuText(json.getText())
         && Rounding.changes(json.getText(), Kind.DOUBLE);
   }
 
