@@ -4,7 +4,7 @@
 
 **Cause.** A bad row whose key cannot be read takes it from an ID like `KEY:N`. That is right for a robot, but a gateway's ID gives `gateway`, and a pipe's gives `java`. [The earlier fix](erasure-missed-rescued-rows.md) doubted only a null, zero or empty key, and its test wrote without an ID. So any torn line of a gateway was missed, in JSON too.
 
-**Fix.** A bad row is also an obstacle if its original holds the key that the condition names, and does not have the stored key as its field. A partition by the key no longer excuses a file.
+**Fix.** A bad row is also an obstacle if its original holds the key that the condition names, unless the key's field is there and always has the stored key. A torn line with the next one joined to it has that field twice. A partition by the key no longer excuses a file.
 
 | Option | Verdict |
 |---|---|

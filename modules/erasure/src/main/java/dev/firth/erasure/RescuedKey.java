@@ -52,7 +52,7 @@ record RescuedKey(
         key.type() instanceof Types.StringType && !values.isEmpty());
   }
 
-  /** The stored key counts as read from the row if the original has it as its field. */
+  /** The stored key counts as the row's own if the original has it, and no other, as its field. */
   boolean mayHide(@Nullable Object original, @Nullable Object stored) {
     if (original == null) {
       return false;
@@ -61,7 +61,11 @@ record RescuedKey(
     String value = "\\s*\"?" + Pattern.quote(lower(String.valueOf(stored))) + "[\",}\\s]";
     return (isText || !RescuedText.isBinary(text))
         && RescuedText.hasAll(text, values)
-        && names.stream().noneMatch(name -> Pattern.compile(name + value).matcher(text).find());
+        && (!hasField(text, value) || hasField(text, "(?!" + value + ")"));
+  }
+
+  private boolean hasField(String text, String value) {
+    return names.stream().anyMatch(name -> Pattern.compile("\"" + name + value).matcher(text).find());
   }
 
   private static String lower(String text) {

@@ -103,6 +103,7 @@ class ErasureTest {
           """
           {'n': 9,, 'robot': 1, 'note': '%s'}       | false
           {'n': 9,, 'robot': 1, 'note': '%s'}       | true
+          {'robot': 9, 'n{'robot': 1, 'note': '%s'} | false
           '1,9,%s'                                  | false
           {'ts': 'soon', 'robot': [1], 'note': '%s'} | false
           {'Robot': 1, 'note': '%s'}                | false
