@@ -14,8 +14,10 @@
 
 **Causes.** The rescue had its own, shorter rules for cells, and left the rest to the node's rules for JSON. It lacked an import's check for joined lines. And it printed a whole write's good rows as one request of JSON, which names every null column.
 
-**Fix.** Each cell is now read by the code that reads good rows, and its value is printed by the printer of rows. A bad cell goes as it came, in a list if a node would take it. That replaces the special case for inferred columns. Joined lines end the pipe, as they end an import. So does a bad row of which half the cells, and at least two, are names from the header, unless it repeats the header. The lines of JSON are sent at each megabyte, which mends pipes of JSON too.
+**Fix.** Each cell is now read by the code that reads good rows, and its value is printed by the printer of rows. A bad cell goes as it came, in a list if a node would take it. That replaces the special case for inferred columns. Joined lines end the pipe, as they end an import. So does a bad row of which half the cells, and at least two, are names from the header, unless it ends with the header itself. An import with `--max-bad-rows` swapped the columns likewise, and now has the same check. The lines of JSON are sent at each megabyte, which mends pipes of JSON too.
 
 Rescuing joined lines as one string would keep the pipe alive and lose no text, but would hide good rows from every query.
 
-**Tests,** in `test_write_command.py`: `test_a_rescued_rows_cells_are_read_as_any_other_rows`, `test_a_line_that_would_spoil_good_rows_ends_a_pipe_that_rescues` and `test_a_pipe_into_a_wide_table_goes_on_past_a_bad_row`.
+**Left:** another header is noticed only if it is a bad row, which it is not if all the columns are text.
+
+**Tests:** `BadRowsTest.anotherHeaderIsNotSetAsideButTheSameOneIs`, and in `test_write_command.py`: `test_a_rescued_rows_cells_are_read_as_any_other_rows`, `test_a_line_that_would_spoil_good_rows_ends_a_pipe_that_rescues` and `test_a_pipe_into_a_wide_table_goes_on_past_a_bad_row`.

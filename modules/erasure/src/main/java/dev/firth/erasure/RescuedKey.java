@@ -65,7 +65,8 @@ record RescuedKey(
   }
 
   private boolean hasField(String text, String value) {
-    return names.stream().anyMatch(name -> Pattern.compile("\"" + name + value).matcher(text).find());
+    return names.stream()
+        .anyMatch(name -> Pattern.compile("\"" + name + value).matcher(text).find());
   }
 
   private static String lower(String text) {

@@ -2,6 +2,7 @@ package dev.firth.importworker;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,6 +40,20 @@ class BadRowsTest {
               row -> assertThat(row).startsWith("8: this repeats the header"),
               row -> assertThat(row).startsWith("9: cell 3 has a value").endsWith("1,2,3"),
               row -> assertThat(row).startsWith("11: malformed CSV").endsWith("\"torn"));
+    }
+  }
+
+  @Test
+  void anotherHeaderIsNotSetAsideButTheSameOneIs() throws IOException {
+    String columns = "größe string, lat long, lon long";
+    String joined = "größe,lat,lon/r,1,2/r,1,2/%s/r,2,1";
+    for (String other : List.of("größe,lon,lat", "\uFEFF'Größe','lat','alt'", "lon,lat")) {
+      assertThatThrownBy(() -> sample(joined.formatted(other), UTF_8).sorted(columns, WHOLE, 5))
+          .hasMessageContaining("line 4: this looks like another header");
+    }
+    for (String harmless : List.of("größe,lat,lon", "r,1größe,lat,lon", "r,lat,2")) {
+      assertThat(sample(joined.formatted(harmless), UTF_8).sorted(columns, WHOLE, 5).bad())
+          .hasSize(1);
     }
   }
 

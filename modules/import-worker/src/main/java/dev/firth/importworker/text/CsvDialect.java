@@ -241,6 +241,9 @@ final class CsvDialect implements Dialect {
     long headerLine = body.isFirst() ? lastHeaderLine : 0;
     CsvRows cells = cells(feed.row(), layout, text);
     cells.setAsideInto(body.rejected());
+    if (body.rejected() instanceof RejectedLines rejected && header instanceof CsvHeader own) {
+      rejected.checkWith((row, line) -> own.requireNoOther(line, row, syntax.delimiter()));
+    }
     // The parser of padded cells gives copies, whose places in the text are not known.
     if (feed.takesColumns()
         && cells.isFlat()

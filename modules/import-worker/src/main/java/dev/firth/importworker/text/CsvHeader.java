@@ -7,6 +7,7 @@ import dev.firth.rowformat.BadValue;
 import dev.firth.rowformat.Field;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -40,6 +41,26 @@ record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
       }
     }
     return header;
+  }
+
+  /**
+   * Throws if a bad row is the header of other columns, since the rows after it would pass for good
+   * ones. This header itself does no harm, even at the end of a torn line.
+   */
+  void requireNoOther(long line, String badRow, char delimiter) {
+    List<String> own = bareCells(String.join("" + delimiter, record.getFields()), delimiter);
+    List<String> cells = bareCells(badRow, delimiter);
+    long named = cells.stream().filter(cell -> !cell.isEmpty() && own.contains(cell)).count();
+    if (named >= Math.max(2, cells.size() / 2)
+        && !String.join("\n", cells).endsWith(String.join("\n", own))) {
+      throw new BadLine(
+          line, "this looks like another header, whose rows would fill the wrong columns");
+    }
+  }
+
+  private static List<String> bareCells(String line, char delimiter) {
+    String bare = line.replace("\"", "").replace("\uFEFF", "").toLowerCase(Locale.ROOT);
+    return Arrays.stream(bare.split(Pattern.quote("" + delimiter), 0)).map(String::strip).toList();
   }
 
   private static boolean isComment(CsvRecord line) {

@@ -30,17 +30,9 @@ record CsvMisfit(CsvReplay record, CellText text, char delimiter, BadValue bad) 
       throw new BadLine(record.line(), bad);
     } else if (joined.mayHoldLaterRows(cells.size())) {
       throw new BadLine(record.line(), JoinedLines.TORN + ": " + bad.getMessage());
-    } else if (header != null && !CsvHeader.REPEATED.equals(bad.getMessage())) {
-      List<String> names = header.names().stream().map(n -> new String(text.spell(n))).toList();
-      long named =
-          cells.stream()
-              .map(String::strip)
-              .filter(cell -> !cell.isEmpty() && names.stream().anyMatch(cell::equalsIgnoreCase))
-              .count();
-      if (named >= Math.max(2, cells.size() / 2)) {
-        throw new BadLine(
-            record.line(), "it looks like another header, whose rows would fill the wrong columns");
-      }
+    } else if (header != null) {
+      String whole = new String(bytes(String.join("" + delimiter, cells)), UTF_8);
+      header.requireNoOther(record.line(), whole, delimiter);
     }
   }
 
@@ -96,7 +88,11 @@ record CsvMisfit(CsvReplay record, CellText text, char delimiter, BadValue bad) 
   }
 
   private void putString(String cell, Bytes line) {
-    byte[] bytes = cell.getBytes(text instanceof CellText.Undecoded ? ISO_8859_1 : UTF_8);
-    JsonText.quote(ByteBuffer.wrap(bytes), line);
+    JsonText.quote(ByteBuffer.wrap(bytes(cell)), line);
+  }
+
+  /** As UTF-8, but for any bytes that were sent and are not. */
+  private byte[] bytes(String cells) {
+    return cells.getBytes(text instanceof CellText.Undecoded ? ISO_8859_1 : UTF_8);
   }
 }

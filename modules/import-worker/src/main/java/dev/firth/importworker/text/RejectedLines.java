@@ -8,6 +8,7 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The bad rows of one range of a text, whose lines are counted from the range's start. */
@@ -17,10 +18,16 @@ final class RejectedLines {
   private final BadRows sink;
   private final Charset charset;
   private final List<Rejected> rejected = new ArrayList<>();
+  private ObjLongConsumer<String> check = (_, _) -> {};
 
   RejectedLines(BadRows sink, Charset charset) {
     this.sink = sink;
     this.charset = charset;
+  }
+
+  /** The check gets each row's text and line, and throws {@link BadLine} to end the reading. */
+  void checkWith(ObjLongConsumer<String> check) {
+    this.check = check;
   }
 
   boolean isEmpty() {
@@ -69,6 +76,7 @@ final class RejectedLines {
           }
           text = record.toString();
         }
+        check.accept(text, row.bad().line());
         sink.add(file, linesBefore + row.bad().line(), row.bad().problem(), text);
       }
     }
