@@ -111,6 +111,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [`fleet-gateways` fills one machine](fleet-gateways-fills-the-machine.md)
 - [Leads on upkeep, engines and erasure](leads-on-upkeep.md)
 - [The latest rows, the last fixes and JSON's plain values, tried by a user](latest-rows-and-late-fixes-tried.md)
+- [The latest rows, pipes and waiting loads, where they meet other features](latest-rows-pipes-and-waits-tried.md)
 - [Second review of the tests that changed for 0.5.0](second-review-of-changed-tests.md)
 - [Review of the tests that changed from e118bbde to 8874f4ce](last-review-of-changed-tests.md)
 - [The reproductions on imports, and a worker's rate](imports-before-0.5.md)
