@@ -107,6 +107,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 
 ## Commits, versions and clocks
 
+- [A committer excused the owner that it was waiting for](committer-excused-the-owner-it-waited-for.md)
 - [A correction of the clock did not cross a split](clock-correction-in-a-split.md). *Its rule for sequencers is superseded by [bundles](../decisions/bundles.md).*
 - [The cluster's clock went back and forth between a store's machines](clock-followed-a-run-of-luck.md)
 - [False cuts after clocks were set right](false-cuts-after-a-clock-correction.md)

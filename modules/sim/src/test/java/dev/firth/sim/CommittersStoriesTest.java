@@ -61,6 +61,27 @@ class CommittersStoriesTest {
     story.end();
   }
 
+  /** The owner tries its oldest flush itself, and offers later ones to the head's committer. */
+  @Stories
+  void aCommitterThatWaitsForASoleOwnersFlushDoesNotExcuseThatOwner(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.until(story.write(stream)::visible);
+    Host named = story.committer();
+    Host owner = story.rig.running().stream().filter(host -> host != named).findFirst().get();
+    story.move(0, owner);
+    story.world.run(1_000);
+    assertThat(story.committer()).isSameAs(named);
+    story.keepTime();
+
+    story.faults.hold(at(owner, Step.MANIFEST), FOREVER);
+    story.writeFor(stream, 12_000);
+
+    assertThat(story.rig.ledger().deadlines().slowestVisibleMs())
+        .isBetween(Timing.SECOND_COMMITTER_MS, Timing.NO_COMMIT_MS);
+    story.end();
+  }
+
   @Stories
   void theThirdCommitsInTimeThoughTheFirstTwoAnswerButCannotSwap(long seed) {
     Story story = new Story(seed, 16);

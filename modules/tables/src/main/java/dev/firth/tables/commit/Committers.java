@@ -10,8 +10,10 @@ import dev.firth.tables.Membership;
 import dev.firth.tables.Peer;
 import dev.firth.wire.TableName;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -54,7 +56,11 @@ final class Committers {
   /** Whether the last offer of flushes ended without a commit, so that they will come again. */
   private boolean givenBack;
 
-  private long excusedUntilMs = Long.MIN_VALUE;
+  /**
+   * Until when each node's reason holds. A sole owner comes first for its own oldest flush, and a
+   * committer that waits for that flush must not excuse it.
+   */
+  private final Map<Peer, Long> excusedUntilMs = new HashMap<>();
 
   Committers(Context context, Calls calls, TableName table) {
     this.context = context;
@@ -157,13 +163,14 @@ final class Committers {
     return loop.nowMs() - stalledSinceMs;
   }
 
-  void noteReason() {
-    excusedUntilMs = loop.nowMs() + Timing.COMMITTERS_TURN_MS;
+  void noteReason(Peer node) {
+    excusedUntilMs.values().removeIf(ms -> ms <= loop.nowMs());
+    excusedUntilMs.put(node, loop.nowMs() + Timing.COMMITTERS_TURN_MS);
   }
 
-  /** Whether the first committer has just said that it {@link Committer#hasAReason}. */
-  boolean firstHasAReason() {
-    return loop.nowMs() < excusedUntilMs;
+  /** Whether a committer has just said that it {@link Committer#hasAReason}. */
+  boolean hasAReason(Peer node) {
+    return loop.nowMs() < excusedUntilMs.getOrDefault(node, Long.MIN_VALUE);
   }
 
   void noteStandIn(Peer node) {
