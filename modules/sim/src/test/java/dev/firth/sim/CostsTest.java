@@ -39,6 +39,13 @@ class CostsTest {
     assertThat(report.broken()).as(report.figures()).isEmpty();
   }
 
+  /** Its rows come close to the 10 s, which a slow head may break. */
+  @Test
+  void writesGetRoundSlowKeysThatLieOnEveryProcessOfTheStore() {
+    Scenario.Report report = Scenario.SLOW_KEYS.run(0, null, null);
+    assertThat(report.broken()).as(report.figures()).allMatch(limit -> limit.startsWith("P1"));
+  }
+
   private static String timeline(long seed) {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     PrintStream out = new PrintStream(text, true, UTF_8);

@@ -7,19 +7,26 @@ import java.util.Map;
 
 /**
  * Remembers which parts of the store leave requests waiting while others answer, so that they can
- * be sent less. A part is one of the store's processes or, where the client cannot tell those, one
- * key. Any thread may ask. See journal/decisions/slow-parts-of-the-store.md.
+ * be sent less. A part is one key and, where the client can tell, the process that holds it. Any
+ * thread may ask. See journal/decisions/slow-parts-of-the-store.md.
  */
 final class SlowParts {
   /** Each sign of slowness is remembered for this long, so a short stall is soon forgotten. */
   private static final long SIGN_MS = 5_000;
 
-  /** Only the slowest process of so many counts, since the rest must take its load. */
+  /**
+   * A process counts only if at most one in so many is nearly as slow. The rest must take its load,
+   * and slow keys that lie on all of them say nothing of any.
+   */
   private static final int ONE_IN = 4;
 
   private final Loop loop;
   private final Store store;
-  private final Map<Object, Long> slowUntilMs = new HashMap<>();
+
+  /** Until when each is taken for slow. */
+  private final Map<String, Long> slowKeys = new HashMap<>();
+
+  private final Map<Integer, Long> slowProcesses = new HashMap<>();
 
   /** When the latest try that has been answered was sent. */
   private volatile long answeredSentMs = Long.MIN_VALUE;
@@ -42,34 +49,40 @@ final class SlowParts {
     long nowMs = loop.nowMs();
     if (nowMs - sentMs >= Hedges.slowAfterMs(bytes) + Timing.TRIP_MS && answeredSentMs >= sentMs) {
       forgetOld();
-      slowUntilMs.merge(
-          part(key),
-          nowMs + SIGN_MS,
-          (untilMs, _) -> Math.min(untilMs + SIGN_MS, nowMs + Timing.MEMORY_MS));
+      mark(slowKeys, key);
+      if (store.processes() > 1) {
+        mark(slowProcesses, store.processOf(key));
+      }
     }
   }
 
   synchronized boolean any() {
     forgetOld();
-    return !slowUntilMs.isEmpty();
+    return !slowKeys.isEmpty() || !slowProcesses.isEmpty();
   }
 
   synchronized boolean holds(String key) {
-    if (slowUntilMs.isEmpty()
-        || !(slowUntilMs.get(part(key)) instanceof Long untilMs)
-        || untilMs <= loop.nowMs()) {
-      return false;
-    }
-    return store.processes() == 1
-        || slowUntilMs.values().stream().filter(other -> other > untilMs).count()
-            < Math.ceilDiv(store.processes(), ONE_IN);
+    return slowKeys.getOrDefault(key, Long.MIN_VALUE) > loop.nowMs() || onSlowProcess(key);
+  }
+
+  private boolean onSlowProcess(String key) {
+    return !slowProcesses.isEmpty()
+        && slowProcesses.get(store.processOf(key)) instanceof Long untilMs
+        && untilMs > loop.nowMs()
+        && slowProcesses.values().stream().filter(other -> other > untilMs - SIGN_MS).count()
+            <= Math.ceilDiv(store.processes(), ONE_IN);
+  }
+
+  private <P> void mark(Map<P, Long> slow, P part) {
+    long nowMs = loop.nowMs();
+    slow.merge(
+        part,
+        nowMs + SIGN_MS,
+        (untilMs, _) -> Math.min(untilMs + SIGN_MS, nowMs + Timing.MEMORY_MS));
   }
 
   private void forgetOld() {
-    slowUntilMs.values().removeIf(untilMs -> untilMs <= loop.nowMs());
-  }
-
-  private Object part(String key) {
-    return store.processes() == 1 ? key : store.processOf(key);
+    slowKeys.values().removeIf(untilMs -> untilMs <= loop.nowMs());
+    slowProcesses.values().removeIf(untilMs -> untilMs <= loop.nowMs());
   }
 }

@@ -51,6 +51,15 @@ class SlowPartsTest {
   }
 
   @Test
+  void slowKeysOnMostProcessesSayNothingOfOtherKeys() {
+    slow = "012345";
+    putAll(10, "0/a", "1/a", "2/a", "3/a", "4/a", "5/a", "7/quick");
+
+    assertThat(List.of("0/a", "5/a")).allMatch(storage::isSlow);
+    assertThat(List.of("0/b", "1/b", "2/b", "3/b", "4/b", "5/b")).noneMatch(storage::isSlow);
+  }
+
+  @Test
   void aLargeFileIsSoonPutUnderAnotherNameAndItsProcessIsAvoided() {
     ByteBuf file = Unpooled.wrappedBuffer(new byte[32 << 20]);
     slowMs = 9_000;

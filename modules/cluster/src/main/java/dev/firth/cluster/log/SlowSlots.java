@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It fills each such slot ahead with an empty segment, which has landed by the time the log gets
  * there, and costs that part of the store far less than rows would. To heirs and other readers it
- * is a segment like any other. Where the client cannot tell which process holds a key, the slots
- * ahead are read to find the slow ones, for a while after the log has met one.
+ * is a segment like any other. The slots ahead are read to find the slow ones, for a while after
+ * the log has met one.
  */
 final class SlowSlots {
   /** Five seconds of a busy log. */
@@ -83,20 +83,22 @@ final class SlowSlots {
 
   private void probeAhead() {
     probedSlot = Math.max(probedSlot, openSlot);
-    while (!context.storage().knowsProcesses()
-        && context.loop().nowMs() < probeUntilMs
+    while (context.loop().nowMs() < probeUntilMs
         && probedSlot < openSlot + LEAD_SLOTS
         && probes < MAX_PROBES) {
-      probes++;
-      var _ =
-          context
-              .storage()
-              .getRange(key(++probedSlot), 0, 1)
-              .whenComplete(
-                  (_, _) -> {
-                    probes--;
-                    context.life().after(0, this::probeAhead);
-                  });
+      String key = key(++probedSlot);
+      if (!context.storage().isSlow(key)) {
+        probes++;
+        var _ =
+            context
+                .storage()
+                .getRange(key, 0, 1)
+                .whenComplete(
+                    (_, _) -> {
+                      probes--;
+                      context.life().after(0, this::probeAhead);
+                    });
+      }
     }
   }
 

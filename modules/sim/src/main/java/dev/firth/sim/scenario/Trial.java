@@ -154,20 +154,14 @@ final class Trial {
     rig.faults().hold(request -> keys.test(request.key()), ms);
   }
 
-  /** The keys lie on a part of the store that its clients do not know of. */
   void slowStore(Predicate<String> keys, long leastMs, long mostMs, long ms) {
-    datacenter.store().hideLayout();
-    delayStore(keys, leastMs, mostMs, ms);
-  }
-
-  private void delayStore(Predicate<String> keys, long leastMs, long mostMs, long ms) {
     say("a part of the store is slow for " + ms + " ms");
     rig.faults().delay(request -> keys.test(request.key()), leastMs, mostMs, ms);
   }
 
   /** The store's first process answers after a time between the two. */
   void slowStoreProcess(long leastMs, long mostMs, long ms) {
-    delayStore(datacenter.store()::firstHolds, leastMs, mostMs, ms);
+    slowStore(datacenter.store()::firstHolds, leastMs, mostMs, ms);
   }
 
   /**
