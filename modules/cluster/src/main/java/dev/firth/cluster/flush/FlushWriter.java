@@ -22,7 +22,7 @@ import org.apache.iceberg.PartitionSpec;
 /** Turns logged rows into uploaded Parquet files. */
 public final class FlushWriter {
   /** The most rows, in bytes, for one flush: large for readers, yet quick to upload. */
-  public static final int FLUSH_BYTES = 32 << 20;
+  private static final int FLUSH_BYTES = 32 << 20;
 
   /** So many of a flush's files are encoded at once and wait for no other flush. Most have one. */
   public static final int FIRST_FILES = 8;
@@ -96,6 +96,11 @@ public final class FlushWriter {
 
   public FlushWriter(Context context) {
     this.context = context;
+  }
+
+  /** The rows for one flush, in bytes, which are fewer on a node with little memory. */
+  public static long flushBytes(Context context) {
+    return Math.min(FLUSH_BYTES / context.loop().scale(), context.bufferBytes() / 8);
   }
 
   /** Encodes shares, which come in log order. The supplier is called off the loop. */

@@ -35,6 +35,7 @@ public final class Heir {
   private final Health health;
   private final Takeover.Tools tools;
   private final TailLogs tailLogs;
+  private final PieceWriter pieces;
   private Map<Watch, Takeover> takeovers = new LinkedHashMap<>();
 
   public Heir(
@@ -48,7 +49,8 @@ public final class Heir {
     this.context = context;
     this.roster = roster;
     this.health = health;
-    Rescue rescue = new Rescue(context, backlog);
+    this.pieces = new PieceWriter(context, health, backlog.unwritable());
+    Rescue rescue = new Rescue(context, backlog, pieces);
     ReplayMemory memory = new ReplayMemory(context.bufferBytes());
     context.loop().heap().watch(MemoryUse.DEAD_LOGS, memory::used);
     this.tools = new Takeover.Tools(context, health, directory, rescue, ids, bundles, memory);
@@ -61,6 +63,7 @@ public final class Heir {
 
   public void start() {
     health.start(this::advance);
+    pieces.start();
     context
         .peers()
         .serve(

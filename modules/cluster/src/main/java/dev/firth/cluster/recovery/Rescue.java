@@ -4,13 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.flush.Backlog;
-import dev.firth.cluster.flush.FlushWriter;
 import dev.firth.cluster.flush.LogFlushWriter;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Part;
-import dev.firth.runtime.Futures;
-import dev.firth.runtime.Gate;
-import dev.firth.runtime.MemoryUse;
 import dev.firth.runtime.Timing;
 import dev.firth.tables.BucketLogs;
 import dev.firth.tables.Flush;
@@ -48,21 +44,16 @@ final class Rescue {
   record Records(BucketLogs.Ends ends, List<BucketLogs.End> earlier) {}
 
   private final Context context;
-  private final LogFlushWriter writer;
+  private final PieceWriter writer;
   private final Backlog backlog;
-
-  /** Bounds the rows in memory, over all the logs that this node is rescuing. */
-  private final Gate memory;
 
   /** By incarnation and table, when the oldest row that the head lacked was logged. */
   private final Map<String, Map<TableRef, Long>> oldestWallMs = new HashMap<>();
 
-  Rescue(Context context, Backlog backlog) {
+  Rescue(Context context, Backlog backlog, PieceWriter writer) {
     this.context = context;
     this.backlog = backlog;
-    this.writer = new LogFlushWriter(context);
-    this.memory = new Gate(MemoryUse.RESCUES.of(context.bufferBytes()));
-    context.loop().heap().watch(MemoryUse.RESCUES, memory::used);
+    this.writer = writer;
   }
 
   /**
@@ -80,7 +71,8 @@ final class Rescue {
       return completedFuture(begun.head());
     }
     StreamTable head = begun.head().get();
-    return flushes(head, log, pieces(head, parts, begun.lastSlot()))
+    return writer
+        .write(head, log, pieces(head, parts, begun.lastSlot()))
         .thenCombine(
             begun.flushes(), (more, first) -> Stream.concat(first.stream(), more.stream()).toList())
         .thenCompose(
@@ -137,7 +129,7 @@ final class Rescue {
           .computeIfAbsent(log.incarnation(), _ -> new HashMap<>())
           .put(head.ref(), pieces.getFirst().getFirst().loggedWallMs());
     }
-    return new Begun(found, lastSlot, flushes(head, log, pieces));
+    return new Begun(found, lastSlot, writer.write(head, log, pieces));
   }
 
   /** Offers the flushes until the head holds them, or has taken some of their rows from others. */
@@ -165,11 +157,6 @@ final class Rescue {
             });
   }
 
-  private CompletableFuture<List<Flush>> flushes(
-      StreamTable head, DeadLog log, List<List<Part>> pieces) {
-    return Futures.map(pieces, piece -> flush(head, log, piece));
-  }
-
   /** Groups the parts after a slot that hold uncommitted rows into flushes of a bounded size. */
   private List<List<Part>> pieces(StreamTable head, List<Part> parts, long afterSlot) {
     List<List<Part>> pieces = new ArrayList<>();
@@ -178,29 +165,12 @@ final class Rescue {
       for (Part part : run.stream().filter(it -> it.slot() > afterSlot).toList()) {
         if (room <= 0) {
           pieces.add(new ArrayList<>());
-          room = pieceBytes();
+          room = writer.pieceBytes();
         }
         pieces.getLast().add(part);
         room -= part.length();
       }
     }
     return pieces;
-  }
-
-  /** The most rows, in bytes, in one flush of a rescue. Smaller ones use more cores at once. */
-  private long pieceBytes() {
-    return FlushWriter.FLUSH_BYTES / 2 / context.loop().scale();
-  }
-
-  /** Writes the rows of some parts that the head lacks, when there is memory for them. */
-  private CompletableFuture<Flush> flush(StreamTable head, DeadLog log, List<Part> piece) {
-    return memory
-        .run(
-            piece.stream().mapToLong(Part::length).sum(),
-            () -> {
-              backlog.unwritable().requireWritable(head.ref());
-              return writer.write(head, log, piece, head.committed());
-            })
-        .whenComplete((_, error) -> context.storage().damage().report(head.ref().name(), error));
   }
 }

@@ -6,7 +6,8 @@
  * ({@code ReadAhead}).
  *
  * <p>Up to four {@code CoHeirs} then share out the tables by their room. Each table is recovered by
- * itself, oldest rows first, at the pace of a {@code RecoveryQueue}.
+ * itself, oldest rows first, at the pace of a {@code RecoveryQueue}. Other nodes help to write a
+ * long tail ({@code PieceWriter}).
  *
  * <p>The new owner takes writes before the {@code Rescue} has committed the tail. The tail's age
  * counts as that owner's own, so the table takes no writes while it is over 6.5 s old. A tail

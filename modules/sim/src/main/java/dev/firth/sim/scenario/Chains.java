@@ -66,11 +66,15 @@ final class Chains {
         });
   }
 
+  static Plan crowdedPause(Workload load) {
+    return crowded(load, 1, (trial, host) -> Troubles.pause(trial, host, 30_000));
+  }
+
   /** The first victim owns the hottest bucket. */
-  static Plan crowded(int victims, BiConsumer<Trial, Host> fault) {
+  static Plan crowded(Workload load, int victims, BiConsumer<Trial, Host> fault) {
     return new Plan(
         new Site(16, _ -> Hardware.small(1), 6, Size.spread(16).likeS3(), 16, 18_000),
-        Workload.cellOfGateways(),
+        load,
         Limits.PROMISES,
         trial -> {
           trial.stealCpu(0.3);

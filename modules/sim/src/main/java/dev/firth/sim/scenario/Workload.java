@@ -84,6 +84,14 @@ record Workload(
     return new Workload(8_000, 2, tables, true, relays);
   }
 
+  /** The cell of the fleet's hottest table, whose hottest bucket takes 45 MB/s. */
+  static Workload hotCell() {
+    List<Table> tables = new ArrayList<>(List.of(new Table("frames0", 64, 220, 16_000, 16)));
+    tables.addAll(skewed(new Table("tail", 4, 12, 4_000, 1), 12, 1));
+    return new Workload(
+        8_000, 2, tables, true, List.of(new Relay("frames0", 130 / 1.68, 1_680_000, 8_000)));
+  }
+
   /** Equal tables, which share so many MB/s from robots and so many writes from gateways. */
   static Workload even(int count, int buckets, double mbPerS, double relayedPerS) {
     List<Table> tables = skewed(new Table("t", buckets, mbPerS, 800, 1), count, 0);
