@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.cluster.log.Segment;
 import dev.firth.cluster.membership.NodeRecord;
+import dev.firth.runtime.Timing;
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Api;
@@ -338,6 +339,27 @@ final class BundleOutcomeStoriesTest {
         .isNotEmpty()
         .allSatisfy(through -> assertThat(through.asLong()).isLessThan(sentMs + 500));
     stage.end("heirs commit a bundle", new Write[] {write});
+  }
+
+  /** The coordinator speaks for its own buckets meanwhile, so only the owner holds the cut. */
+  @Stories
+  void noVersionPassesABundleThatItsLiveCoordinatorHasYetToLog(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    story.rig.store().setLatency(1, 2);
+    story.world.run(4_000);
+    story.faults.hold(Story.at(stage.coordinator, Step.SEGMENT), FOREVER);
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+    long sentMs = story.world.wallMs();
+    Write write = stage.sendTo(stage.owners.getFirst(), answer::complete);
+    story.world.run(100);
+    story.write(
+        story.stream(stage.bucketOf(stage.owners.getLast())).via(stage.owners.getLast().name()));
+    story.world.run(Timing.TICK_MS + 100);
+
+    assertThat(answer).isNotDone();
+    assertThat(story.head().table().progress().throughMs()).allMatch(ms -> ms < sentMs + 100);
+    Damages.endWith(story, write);
   }
 
   @Stories

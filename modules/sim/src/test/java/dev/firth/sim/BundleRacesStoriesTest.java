@@ -3,6 +3,7 @@ package dev.firth.sim;
 import static dev.firth.sim.Damages.A_WHILE_MS;
 import static dev.firth.sim.Damages.store;
 import static dev.firth.sim.Story.FOREVER;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.cluster.log.DeadLog;
@@ -13,6 +14,8 @@ import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
+import dev.firth.sim.world.Request;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -205,15 +208,22 @@ final class BundleRacesStoriesTest {
     stage.coordinateAt(stage.second);
     story.rig.store().setLatency(1, 2);
     // The doubling first calls every owner, which must be over before that link stalls.
-    story.faults.hold(request -> Step.of(request) == Step.HEAD, 400);
+    List<Request> begun = new ArrayList<>();
+    story.faults.delay(request -> beginsDoubling(request) && begun.add(request), 150, 150, FOREVER);
     new Admin(story.rig.clients()).doubleBuckets(Story.TABLE);
-    story.world.run(250);
+    story.until(() -> !begun.isEmpty());
     story.faults.hold(request -> request.key().startsWith("letters/"), 1_400);
     story.rig.network().stall(stage.second.name(), stage.third.name(), 1_400);
     Write[] shares = stage.sendToThirdAlone("alone");
     story.untilMarked("a table is doubled");
 
+    assertThat(shares).as("the proposal is still on its way").noneMatch(Write::acknowledged);
     Damages.endWith(story, shares);
+  }
+
+  private static boolean beginsDoubling(Request request) {
+    return Step.of(request) == Step.HEAD
+        && new String(request.body(), UTF_8).contains("\"doubling\":true");
   }
 
   @Stories

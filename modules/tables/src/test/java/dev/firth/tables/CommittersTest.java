@@ -3,7 +3,10 @@ package dev.firth.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
+import dev.firth.tables.iceberg.Keys;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -52,6 +55,39 @@ final class CommittersTest {
 
     assertThat(cluster.count("committer_changes")).isOne();
     assertThat(cluster.count("commit_failovers")).as("the silent node is asked once").isOne();
+  }
+
+  @Test
+  void aStandInCommitsOnlyOnTheHeadAtWhichItWasAsked() {
+    TestCluster cluster = new TestCluster(1, 3);
+    StreamTable table = cluster.create(3);
+    flushAll(cluster, table, 0);
+    TestNode first = cluster.committer();
+    TestNode standIn = cluster.nodes.stream().filter(node -> node != first).findFirst().get();
+    byte[] head =
+        cluster.store.memory.get(Keys.head(TestCluster.EVENTS)).join().orElseThrow().bytes();
+    long counter = Json.read(head, Head.class).counter();
+
+    offerFence(cluster, standIn, table, counter - 1);
+    assertThat(cluster.committer()).isSameAs(first);
+    offerFence(cluster, standIn, table, counter);
+    assertThat(cluster.committer()).isSameAs(standIn);
+  }
+
+  /** Sends an offer as a node does that knows of the head with this counter. */
+  private static void offerFence(
+      TestCluster cluster, TestNode to, StreamTable table, long counter) {
+    Map<String, Object> offer =
+        Map.of(
+            "ticket", "at " + counter,
+            "to", to.self().id(),
+            "table", table.ref().name(),
+            "change", Map.of("type", "Fence", "table", table.ref().uuid()),
+            "urgent", false,
+            "counter", counter,
+            "sent_ms", cluster.loop.wallMs());
+    cluster.loop.await(to.call(to.self().url(), "tables.offer", Json.write(offer), 5_000));
+    cluster.loop.advance(3_000);
   }
 
   @Test
