@@ -23,6 +23,8 @@ import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes each piece of a {@link Rescue} as one flush. One small node needs seconds for a hot
@@ -30,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
  * This node writes a piece itself if its helper fails or is late.
  */
 final class PieceWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(PieceWriter.class);
   private static final String OPERATION = "takeover.piece";
 
   /**
@@ -91,6 +94,7 @@ final class PieceWriter {
       }
     }
     if (!helpers.isEmpty()) {
+      LOG.info("The tail of {} is dealt out among {} other nodes", head.ref(), helpers.size());
       // A helper must first read the head and the indexes, and may then be half as fast.
       var _ =
           Futures.each(own, flush -> flush)
@@ -128,7 +132,14 @@ final class PieceWriter {
         written::complete,
         _ -> unhelped.complete(null));
     Futures.pipe(
-        unhelped.thenCompose(_ -> written.isDone() ? written : writeHere(head, log, parts)),
+        unhelped.thenCompose(
+            _ -> {
+              if (written.isDone()) {
+                return written;
+              }
+              LOG.info("{} fails or is late with its piece of {}", helper.name(), head.ref());
+              return writeHere(head, log, parts);
+            }),
         written);
     return written;
   }
