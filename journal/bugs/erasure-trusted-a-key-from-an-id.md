@@ -4,7 +4,7 @@
 
 **Cause.** A bad row whose key cannot be read takes it from an ID like `KEY:N`. That is right for a robot, but a gateway's ID gives `gateway`, and a pipe's gives `java`. [The earlier fix](erasure-missed-rescued-rows.md) doubted only a null, zero or empty key, and its test wrote without an ID. So any torn line of a gateway was missed, in JSON too.
 
-**Fix.** A bad row is also an obstacle if its original holds the key that the condition names, unless the key's field is there and always has the stored key. A torn line with the next one joined to it has that field twice. A partition by the key no longer excuses a file.
+**Fix.** A bad row is also an obstacle if its original holds the key that the condition names, unless the key's field is there with the stored key. My first fix stopped at that, and still missed a torn line with another row joined to it, whose columns have the first row's values. So a column of any kind is now doubted if its field occurs twice. In a table that rescues rows, an identity partition no longer excuses a file, which costs a read of `_bad_row` in other writers' files.
 
 | Option | Verdict |
 |---|---|
@@ -15,4 +15,4 @@
 
 **Limits.** In a binary original only a string key under `=` is looked for. A Kafka record whose key is not also in its value is named if that value holds the erased key, which costs a look and no data.
 
-**Tests:** `ErasureTest.soIsOneWhoseKeyCameFromItsGatewaysWriteId`, and three more rows in `rescuedRowsThatCannotMatchStayAndAreNoObstacle`.
+**Tests:** `ErasureTest.soIsOneWhoseKeyCameFromItsGatewaysWriteId`, `soIsATornLineThatAnotherRowWasJoinedTo`, and three more rows in `rescuedRowsThatCannotMatchStayAndAreNoObstacle`.

@@ -14,9 +14,11 @@ At e8e0d285, on `firth dev` with two patient nodes, tokens, a grace of 15 s and 
 | Keys of `decimal`, widened; `fixed`; `timestamptz`; imports of narrower types and of a folder's column | The right rows |
 | PyIceberg's `delete` on `NAME__latest` | Refused. The file that it had uploaded was an obstacle to a later erasure, which named it. |
 | Dropping, renaming, altering, erasing, following or importing into `NAME__latest` | Refused |
+| 14,169 JSON records from librdkafka, in shuffled and spaced forms, some bad, through two renames, new and dropped columns and a kill | Each once, with its values. The latest rows were equal. |
+| Retention that takes one key, and leaves another an older row | The right rows |
 | Every type through pipes of JSON and CSV with bad rows, after the fix | The same values, but that CSV takes empty bytes for null |
 | 1, 8 and 24 threads that write to one Python writer without a pause | No write waited over 0.3 s, with [turns](../decisions/turns-of-the-python-pipeline.md) or without. In a first run on a new table one waited 4.4 s. With eight, each key's rows came once and in order. |
 
 **Wrong guesses.** I expected a waiting load to outlive its token's revocation, and the pipeline's turns to starve under many threads. I also expected a false bound in an imported file to hide a latest row, but nodes check those.
 
-**Not tried:** Kafka's producers, Spark and Trino, retention, restores, pauses and cuts, and a kill during the migration.
+**Not tried:** Spark and Trino, restores, pauses and cuts, and a kill during the migration.

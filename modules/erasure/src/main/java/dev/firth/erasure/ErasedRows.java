@@ -55,8 +55,8 @@ final class ErasedRows {
   /** The table's columns of rescued rows and fields, and which of their values may match. */
   private final Map<Types.NestedField, Predicate<@Nullable Object>> rescued = new LinkedHashMap<>();
 
-  /** Null unless the condition names the key of a table that has rescued bad rows. */
-  private final @Nullable RescuedKey rescuedKey;
+  /** By field ID, the condition's columns that senders fill, if the table has rescued bad rows. */
+  private final Map<Integer, RescuedColumn> sent = new HashMap<>();
 
   ErasedRows(Definition table, List<Conditions.Term> terms, Erasure.Cut cut) {
     this.table = table;
@@ -94,11 +94,13 @@ final class ErasedRows {
     RescuedText text = new RescuedText(columns, table.schemas().values(), terms);
     if (table.schema().findField(WriteRules.BAD_ROW_COLUMN) instanceof Types.NestedField rows) {
       rescued.put(rows, text::mayMatch);
+      tests.keySet().stream()
+          .filter(this::isSent)
+          .forEach(id -> sent.put(id, RescuedColumn.of(table, columns.findField(id), terms)));
     }
     if (table.schema().findField(WriteRules.RESCUED_COLUMN) instanceof Types.NestedField fields) {
       rescued.put(fields, text::mayHaveField);
     }
-    this.rescuedKey = RescuedKey.of(table, terms);
   }
 
   /**
@@ -147,7 +149,7 @@ final class ErasedRows {
   boolean mayDoubt(Map<Integer, Object> constants) {
     Map<Integer, Object> read = new HashMap<>(constants);
     read.values().removeIf(RescuedText::isPlaceholder);
-    read.keySet().removeIf(id -> rescuedKey != null && id == rescuedKey.fieldId());
+    read.keySet().removeAll(sent.keySet());
     return !rescued.isEmpty() && mayHave(read);
   }
 
@@ -174,38 +176,37 @@ final class ErasedRows {
           (value, _) ->
               (RescuedText.isPlaceholder(value) && isSent(test.getKey()))
                   || test.getValue().test(value);
-      doubtful =
-          doubtful.thenCompose(
-              positions ->
-                  rescuedKey != null && test.getKey() == rescuedKey.fieldId()
-                      ? selectByKey(file, rescuedKey, positions, passes)
-                      : select(file, test.getKey(), positions, passes));
+      doubtful = doubtful.thenCompose(rows -> selectAsSent(file, test.getKey(), rows, passes));
     }
     return doubtful.thenCompose(positions -> beforeCut(file, positions, sequence));
   }
 
-  /** As {@link #select}, but a row also passes if it may have been sent with another key. */
-  private CompletableFuture<BitSet> selectByKey(
+  /** As {@link #select}, but a bad row also passes if it may have been sent with another value. */
+  private CompletableFuture<BitSet> selectAsSent(
       ParquetObject file,
-      RescuedKey key,
+      int fieldId,
       BitSet positions,
       BiPredicate<@Nullable Object, Integer> test) {
+    if (!(sent.get(fieldId) instanceof RescuedColumn column)) {
+      return select(file, fieldId, positions, test);
+    }
+    Types.NestedField originals = table.schema().findField(WriteRules.BAD_ROW_COLUMN);
     Map<Integer, @Nullable Object> stored = new HashMap<>();
     BiPredicate<@Nullable Object, Integer> note =
         (value, position) -> {
-          stored.put(position, value);
+          stored.put(position, column.isKey() ? value : null);
           return test.test(value, position);
         };
-    return select(file, key.fieldId(), positions, note)
+    return select(file, fieldId, positions, note)
         .thenCompose(
             passed ->
                 file.scan(
-                        new Schema(key.badRows()),
+                        new Schema(originals),
                         mapping,
-                        key.badRows().fieldId(),
+                        originals.fieldId(),
                         positions,
                         (text, at) ->
-                            passed.set(at, passed.get(at) || key.mayHide(text, stored.get(at))))
+                            passed.set(at, passed.get(at) || column.mayHide(text, stored.get(at))))
                     .thenApply(_ -> passed));
   }
 

@@ -125,6 +125,18 @@ class ErasureTest {
   }
 
   @Test
+  void soIsATornLineThatAnotherRowWasJoinedTo() {
+    var _ = new Engine(node, "firth.bad-rows", "rescue");
+    String joined = "{'robot': 9, 'note': 'other', 'n{'robot': 1, 'note': '%s'}";
+    node.write(OneNode.SELF, joined.formatted(SECRET) + "\n" + joined.formatted("third"));
+
+    call("PUT", "e", "{'where': ['note=" + SECRET + "']}");
+    node.loop.advance(5 * GRACE_MS);
+
+    assertThat(call("GET", "e", "").path("obstacles").toString()).contains("1 rescued row");
+  }
+
+  @Test
   void soIsARowWhoseFieldWasRescuedBeforeItsColumnCame() throws IOException {
     Engine engine = new Engine(node, "firth.unknown-fields", "rescue");
     node.write(OneNode.SELF, "{'n': 0, 'robot': 1, 'mail': '" + SECRET + "'}");
