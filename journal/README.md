@@ -68,6 +68,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A planned move hands over a tail](decisions/moves-with-tails.md): and waits for no commit
 - [Chains of faults](decisions/chains-of-faults.md): why a write of many keys needs a window between takeovers, and how those were widened
 - [Where a takeover's time goes](decisions/steps-of-a-takeover.md): its floor in trips, and the work that nobody needed
+- [A long tail is dealt out among other nodes](decisions/dealing-out-a-tail.md)
 - [A node that inherits 1,500 tables](decisions/takeover-of-many-tables.md)
 - [Cuts that leave everyone alive](decisions/partial-cuts.md): network partitions, and messages through the store
 - [When every node is killed](decisions/cold-start.md)

@@ -258,6 +258,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 
 ## The object store
 
+- [Slow keys across a known layout stalled the logs](slow-keys-across-a-known-layout.md)
 - [The stand-in deleted what a cut journal of 0.2.0 had lost](cut-journal-of-an-earlier-release.md)
 - [On MinIO, nodes with long host names never left the roster](long-names-on-minio.md)
 - [A witness with a corrupt note was silent for ever](stand-in-corrupt-witness-note.md)
