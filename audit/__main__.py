@@ -14,7 +14,7 @@ from pathlib import Path
 
 from audit.checks.verdict import judge
 from audit.cluster.cuts import SHAPES, Cuts
-from audit.cluster.faults import KINDS, NEED_THE_STAND_IN, Faults
+from audit.cluster.faults import CELL_KINDS, KINDS, NEED_THE_STAND_IN, Faults
 from audit.cluster.local import LocalCluster, started
 from audit.cluster.roll import Roll
 from audit.cluster.running import reported_faults, watch
@@ -38,8 +38,10 @@ def _arguments() -> argparse.Namespace:
     add("--only-feeds", action="store_true", help="those alone, for a machine with few cores")
     add("--judge", type=Path, metavar="DIR", help="only check an earlier run's record")
     add = parser.add_argument_group("a new cluster").add_argument
-    add("--nodes", type=int, default=4, help="at least 3 (4)")
-    add("--faults", nargs="*", choices=KINDS, metavar="KIND", help=" ".join(KINDS))
+    add("--nodes", type=int, help="at least 3 (4, or 20 with --cells)")
+    kinds = list(dict.fromkeys(KINDS + CELL_KINDS))
+    add("--faults", nargs="*", choices=kinds, metavar="KIND", help=" ".join(kinds))
+    add("--cells", action="store_true", help="several cells with their own load, and an upgrade")
     cuts = f"in place of the faults, partial cuts of 30 s; all, or some of: {' '.join(SHAPES)}"
     add("--cuts", nargs="*", choices=SHAPES, metavar="SHAPE", help=cuts)
     add("--roll", action="store_true", help="in place of the faults, an upgrade under a light load")
@@ -60,6 +62,8 @@ def _arguments() -> argparse.Namespace:
     add("--token-secret-file", type=Path)
     arguments = parser.parse_args()
     arguments.feeds |= arguments.only_feeds
+    if arguments.nodes is None:
+        arguments.nodes = 20 if arguments.cells else 4
     keys = {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"}
     if arguments.node and not (arguments.endpoint and keys <= os.environ.keys()):
         parser.error("--node needs --endpoint and the store's keys")
@@ -73,16 +77,19 @@ def _arguments() -> argparse.Namespace:
     loads = arguments.crowd, arguments.flood, arguments.upkeep, arguments.changes
     if arguments.roll and (other or any(loads)):
         parser.error("--roll has its own cluster, load and faults")
+    elsewhere = arguments.node, arguments.minio, arguments.cuts is not None, arguments.roll
+    if arguments.cells and (any(elsewhere) or any(loads) or arguments.only_feeds):
+        parser.error("--cells has its own cluster and load, to which only --feeds can be added")
     if arguments.cuts is not None and arguments.nodes < 4:
         parser.error("--cuts needs at least 4 nodes")
     possible = [kind for kind in KINDS if not (arguments.minio and kind in NEED_THE_STAND_IN)]
     if arguments.nodes < 4:
         possible.remove("third-failure")
     if arguments.faults is None:
-        arguments.faults = possible
-    if not set(arguments.faults) <= set(possible):
-        needy = ", ".join(NEED_THE_STAND_IN)
-        parser.error(f"{needy} need the stand-in store, and third-failure needs 4 nodes")
+        arguments.faults = CELL_KINDS if arguments.cells else possible
+    if not set(arguments.faults) <= {*possible, *(CELL_KINDS if arguments.cells else ())}:
+        needy = f"{', '.join(NEED_THE_STAND_IN)} need the stand-in store"
+        parser.error(f"{needy}, third-failure needs 4 nodes, and a cell's faults need --cells")
     if arguments.dir and (arguments.dir / "record").exists():
         parser.error(f"{arguments.dir} already holds a record")
     return arguments
@@ -103,7 +110,7 @@ def _record(arguments: argparse.Namespace, folder: Path) -> None:
     clocks = time.time() - time.monotonic(), clock_error
     modes = arguments.crowd, arguments.flood, arguments.upkeep, arguments.changes
     feeds = arguments.feeds, arguments.only_feeds
-    run = Run(seed, arguments.grace, *clocks, *modes, *feeds, arguments.roll)
+    run = Run(seed, arguments.grace, *clocks, *modes, *feeds, arguments.roll, arguments.cells)
     recorder.add(run)
     if arguments.node:
         target = _running_cluster(arguments)
@@ -117,10 +124,15 @@ def _record(arguments: argparse.Namespace, folder: Path) -> None:
     cluster = LocalCluster(folder, arguments.nodes, arguments.grace, arguments.minio, cuts, ports)
     for store in cluster.stores:
         store.set("FIRTH_LATENCY", arguments.latency)
-    roll = Roll(cluster, recorder, folder / "previous") if arguments.roll else None
+    roll = Roll(cluster, recorder, folder / "previous") if run.roll or run.cells else None
     with started(cluster), workload(cluster.target, run, record) as prelude:
         until = time.monotonic() + arguments.seconds
-        if roll:
+        if roll and run.cells:
+            faults, third = Faults(cluster, recorder, seed, prelude), len(arguments.faults) // 3
+            faults.run(arguments.faults[:third], 0)
+            roll.by_rounds()
+            faults.run(arguments.faults[third:], until)
+        elif roll:
             roll.run()
         elif cuts:
             Cuts(cluster, recorder, seed, prelude).run(arguments.cuts or SHAPES, until)

@@ -47,6 +47,7 @@ class Run:
     feeds: bool = False
     only_feeds: bool = False
     roll: bool = False
+    cells: bool = False
 
 
 @dataclass(frozen=True)
@@ -508,6 +509,62 @@ class OffsetFetch:
 
 
 @dataclass(frozen=True)
+class Ranked:
+    """For each row of a file, its robot and its value in the column that picks latest rows."""
+
+    path: str
+    ranks: list[tuple[str, int | None]]
+
+
+@dataclass(frozen=True)
+class Latest:
+    """A table's latest rows, and the snapshot of it that they say they were made from."""
+
+    table: str
+    sent: float
+    answered: float
+    snapshot: int
+    rows: list[Row]
+
+
+@dataclass(frozen=True)
+class Erasure:
+    table: str
+    robot: str
+    sent: float
+
+
+@dataclass(frozen=True)
+class Erasing:
+    """A state of the robot's erasure. Once it is `erased`, `traces` is where it was still found."""
+
+    robot: str
+    state: str
+    answered: float
+    traces: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True)
+class Naming:
+    """A change that gave these names their meanings at one instant. None is no meaning."""
+
+    meanings: dict[str, str | None]
+    sent: float
+    answered: float
+
+
+@dataclass(frozen=True)
+class Resolved:
+    """What a load found under the name of a table or a view."""
+
+    name: str
+    node: str
+    sent: float
+    answered: float
+    meaning: str | None
+
+
+@dataclass(frozen=True)
 class Note:
     """Something that happened, to show what a run exercised."""
 
@@ -529,6 +586,7 @@ Event = (
     | Lifetimes | DeleteFile | Lineage | Appended | Doubled
     | Left | Defined | Valued | Cell | Damage | Probe
     | Produced | Reported | Following | Page | OffsetCommit | OffsetFetch | Round | Consumed
+    | Ranked | Latest | Erasure | Erasing | Naming | Resolved
 )  # fmt: skip
 E = TypeVar("E", bound=Event)
 _ADAPTERS: dict[str, TypeAdapter[Any]] = {k.__name__: TypeAdapter(k) for k in get_args(Event)}

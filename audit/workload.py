@@ -17,6 +17,7 @@ from audit.clients.damager import Damager
 from audit.clients.dated_writer import DatedWriter
 from audit.clients.doubler import Doubler
 from audit.clients.engine import Engine
+from audit.clients.eraser import Eraser
 from audit.clients.flight_writer import FlightWriter
 from audit.clients.flood import flood_now_and_then
 from audit.clients.follower import Follower
@@ -25,9 +26,12 @@ from audit.clients.importer import import_again_and_again
 from audit.clients.kafka_group import PROTOCOLS, Group
 from audit.clients.kafka_producer import produce
 from audit.clients.keeper import drop_and_keep_now_and_then
+from audit.clients.latest_reader import read_latest_rows
 from audit.clients.own_clients import LANGUAGES, OwnClient
 from audit.clients.reader import Reader
+from audit.clients.renamer import Renamer
 from audit.clients.reshaper import Reshaper
+from audit.clients.revoker import CLAIMS, Revoker
 from audit.clients.rounds import Rounds
 from audit.clients.rows import Table
 from audit.cluster.target import Target
@@ -184,6 +188,37 @@ def _roll_consumers(context: Context) -> None:
     _read_until_stopped(context, stop, [Group(context, [produced], x, stop).run for x in PROTOCOLS])
 
 
+def _cell_tables(namespace: str) -> list[Table]:
+    """For gateways and erasures, for gateways and tokens, for imports, and one to be moved."""
+    return [
+        Table(f"{namespace}.visited", 16, followed=True, gateways=True, rest=0.5),
+        Table(f"{namespace}.guarded", 32, gateways=True, rest=0.5),
+        Table(f"{namespace}.wide", 16, doublings=1, rest=0.1),
+        Table(f"{namespace}.moved", 8, rest=0.1),
+    ]
+
+
+def _cell_writers(context: Context) -> None:
+    tables = _cell_tables(context.setup.namespace)
+    work = [HttpWriter(context, x, f"http-{n}").run for x in tables for n in range(2)]
+    work += [OwnClient(context, x, each).run for x in tables[:3] for each in LANGUAGES]
+    work += [FlightWriter(context, x, "flight-0", 40).run for x in tables[1:]]
+    join(list(map(context.spawn, work)))
+
+
+def _cell_operators(context: Context) -> None:
+    visited, guarded, wide, moved = _cell_tables(context.setup.namespace)
+    work = [Revoker(context, guarded, kind).run for kind in CLAIMS]
+    work += [Eraser(context, visited).run, Admin(context, moved).spread_now_and_then]
+    work += [partial(read_latest_rows, context, table) for table in (visited, guarded)]
+    work.append(partial(import_again_and_again, context, wide.name, False, False))
+    join(list(map(context.spawn, work)))
+
+
+def _renamer(context: Context) -> None:
+    Renamer(context).run()
+
+
 def _rounds(context: Context) -> None:
     Rounds(context).run()
 
@@ -281,6 +316,10 @@ def workload(target: Target, run: Run, record: Path) -> Iterator[Callable[[], No
     if run.roll:
         groups, programs, doubled = [_roll_writers], len(LANGUAGES), []
         shelves = [[table] for table in _roll_tables(namespace)]
+    if run.cells:
+        groups, programs = [_cell_writers, _cell_operators, _renamer], len(LANGUAGES) * 3
+        shelves = [[table] for table in _cell_tables(namespace)]
+        doubled = [table for table in _cell_tables(namespace) if table.doublings]
     feeds = _feed_tables(namespace) if run.feeds else []
     groups += [_feed_writers, _rounds] if feeds else []
     shelves += [[table] for table in feeds]

@@ -6,7 +6,21 @@ from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass
 from typing import TypeVar
 
-from audit.record import Created, Damage, Dropped, Fault, Part, Record, Run, Try, Valued, Write
+from audit.record import (
+    Created,
+    Damage,
+    Dropped,
+    Erasure,
+    Fault,
+    File,
+    Part,
+    Ranked,
+    Record,
+    Run,
+    Try,
+    Valued,
+    Write,
+)
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
@@ -47,6 +61,14 @@ class Facts:
         drops = {drop.uuid: (drop.sent, drop.answered) for drop in record.all(Dropped)}
         self.purged = {drop.uuid for drop in record.all(Dropped) if drop.purged}
         self.valued = {each.tag: each for each in record.all(Valued)}
+        files = {file.path: file.rows for file in record.all(File)}
+        self.ranks = {
+            row: rank
+            for each in record.all(Ranked)
+            for row, rank in zip(files[each.path], each.ranks, strict=True)
+        }
+        robots = {each.robot for each in record.all(Erasure)}
+        self.erasable = {row for row, (robot, _) in self.ranks.items() if robot in robots}
         never = math.inf, math.inf
         self.lives = {
             x.uuid: Life(x.table, x.uuid, x.sent, x.answered, *drops.get(x.uuid, never))

@@ -70,13 +70,16 @@ class History:
             self._step(previous, version)
             previous = version
 
+    def holds(self, number: int, row: Row) -> bool:
+        return self.came.get(row, number + 1) <= number < self.went.get(row, number + 1)
+
     def _step(self, previous: Version, version: Version) -> None:
         old, new = self._masked(previous), self._masked(version)
         came, went = self._rows(new - old), self._rows(old - new)
         added, removed = list((came - went).elements()), list((went - came).elements())
         self.came |= dict.fromkeys(added, version.number)
         self.went |= dict.fromkeys(removed, version.number)
-        self._remove(version, removed)
+        self._remove(version, [row for row in removed if row not in self._facts.erasable])
         count, digest = self.totals[previous.number]
         digest += sum(row.digest for row in added) - sum(row.digest for row in removed)
         self.totals[version.number] = count + len(added) - len(removed), digest

@@ -6,14 +6,18 @@ from dataclasses import dataclass
 from audit.checks.answers import check_answers, waits
 from audit.checks.by_fault import FaultFigures, figures_by_fault
 from audit.checks.catalog import check_catalog
+from audit.checks.cells import cells_reached
 from audit.checks.changes import check_changes
 from audit.checks.damage import check_damage
 from audit.checks.drops import check_drops
+from audit.checks.erasures import check_erasures
 from audit.checks.facts import Facts, Violation, grouped
 from audit.checks.feeds import Feeds
 from audit.checks.history import History
 from audit.checks.imports import ImportCheck
+from audit.checks.latest import check_latest, latest_lag
 from audit.checks.lineage import Lineages
+from audit.checks.names import check_names
 from audit.checks.reach import reached
 from audit.checks.reads import check_reads
 from audit.checks.retention import Retention
@@ -75,8 +79,12 @@ def judge(record: Record) -> Verdict:
     violations += [*check_changes(facts), *check_drops(facts), *check_damage(facts)]
     feeds = Feeds(facts, histories)
     violations += [*feeds.check(), *check_rounds(record), *check_roll(facts)]
+    violations += [*check_erasures(facts, histories), *check_latest(facts, histories)]
+    violations += check_names(facts)
     invisible, waited = [each for table in tables for each in table.invisible()], waits(facts)
     counts = {} if facts.run.only_feeds else reached(facts, histories)
+    if facts.run.cells:
+        counts = cells_reached(facts, counts)
     if facts.run.feeds:
         counts |= feeds.reached() | rounds_reached(record)
     if facts.run.roll:
@@ -88,5 +96,5 @@ def judge(record: Record) -> Verdict:
         max([0, *(seconds for seconds, _ in waited)]),
         len(record.all(Unreadable)),
         list(figures_by_fault(facts, invisible, waited)),
-        list(feeds.longest_waits()),
+        [*feeds.longest_waits(), *latest_lag(facts)],
     )

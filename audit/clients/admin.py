@@ -66,6 +66,8 @@ class Admin:
         properties |= _PRODUCED if self._table.produced else {"firth.bucket-key": "robot"}
         if self._table.retention:
             properties |= _RETENTION
+        if self._table.gateways:
+            properties["firth.latest-by"] = "reading"
         if self._table.followed:
             del properties["history.expire.max-snapshot-age-ms"]
         return properties
@@ -110,6 +112,14 @@ class Admin:
             self._alter(f"extra{step}", _change(step))
             self._context.recorder.add(Note("schema changes"))
             writer.submit(writer.batch(**{f"extra{step}": step}), JSON)
+
+    def spread_now_and_then(self) -> None:
+        """Asks for one more owner each time, so that the planner has to move buckets."""
+        for owners in range(2, self._table.buckets + 1):
+            if not self._context.writing(after=self._draw.uniform(20, 50)):
+                return
+            update = {"action": "set-properties", "updates": {"firth.min-owners": str(owners)}}
+            self.change({"requirements": [], "updates": [update]})
 
     def tag_now_and_then(self) -> None:
         """Moves two tags in turn, so that each stays until the versions after it are thinned."""

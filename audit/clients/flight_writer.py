@@ -25,14 +25,14 @@ WINDOW = 48
 class Stream:
     """One DoPut. Its threads record every answer, even those after the writer has moved on."""
 
-    def __init__(self, context: Context, node: Node, table: Table) -> None:
+    def __init__(self, context: Context, node: Node, table: Table, token: str | None) -> None:
         self.answers: queue.Queue[Try | None] = queue.Queue()
         """One for each batch, in order. None means that the stream has ended."""
         self._context = context
         self._node = node
         self._outbox: queue.Queue[Batch | None] = queue.Queue()
         self._unanswered: deque[tuple[Batch, float]] = deque()
-        context.spawn(self._write, table)
+        context.spawn(self._write, table, token)
 
     def send(self, batch: Batch) -> None:
         self._outbox.put(batch)
@@ -41,10 +41,9 @@ class Stream:
         """Sends no more. What is on its way may still arrive, as from a client that timed out."""
         self._outbox.put(None)
 
-    def _write(self, table: Table) -> None:
+    def _write(self, table: Table, token: str | None) -> None:
         target = self._context.target
         roots = Path(target.tls_ca).read_bytes() if target.tls_ca else None
-        token = target.token("write")
         headers = [(b"authorization", f"Bearer {token}".encode())] if token else []
         path = flight.FlightDescriptor.for_path(*table.name.split("."))
         with (
@@ -97,11 +96,11 @@ class FlightWriter:
         self._pending: list[Pending] = []
 
     def run(self) -> None:
-        nodes = self._context.target.nodes
+        nodes, token = self._context.target.nodes, self._context.target.token("write")
         turn = self._draw.randrange(len(nodes))
         while self._context.writing() or self._pending:
             turn += 1
-            stream = Stream(self._context, nodes[turn % len(nodes)], self._table)
+            stream = Stream(self._context, nodes[turn % len(nodes)], self._table, token)
             while self._use(stream) and self._draw.random() < 0.5:
                 time.sleep(0.05)
             stream.leave()
@@ -121,7 +120,7 @@ class FlightWriter:
                 self._pending.append(Pending(self._script.next(), time.monotonic()))
                 in_flight.append(self._pending[-1])
                 stream.send(self._pending[-1].batch)
-            time.sleep(0.02)
+            time.sleep(self._table.rest)
             while not stream.answers.empty():
                 answer, heard = stream.answers.get(), time.monotonic()
                 if answer is None:

@@ -8,7 +8,7 @@ from typing import Any
 
 from audit.clients.context import Context, join
 from audit.clients.http import PAST_ANY_PAUSE, PATIENCE
-from audit.clients.rows import Batch, Table, Values, draw_robots, make_values, other_rows, sent_rows
+from audit.clients.rows import Batch, Table, Values, other_rows, sent_rows
 from audit.cluster.target import Node
 from audit.record import Delivery, Question, Try, Write
 
@@ -43,7 +43,7 @@ class HttpWriter:
         if not self._table.dropped and self._context.target.token_secret:
             moves[self._forbidden] = 2
         self._new()
-        while self._context.writing(after=0.02):
+        while self._context.writing(after=self._table.rest):
             self._draw.choices(list(moves), list(moves.values()))[0]()
         oldest = self._acknowledged[:4]
         if not self._table.dropped:
@@ -53,7 +53,7 @@ class HttpWriter:
     def batch(self, **extra: object) -> Batch:
         """The next good write, with `extra` values in each row."""
         tag = self._next_tag()
-        usual = make_values(self._draw, tag, draw_robots(self._draw), self._frame_bytes)
+        usual = self._table.draw_values(self._draw, tag, self._frame_bytes)
         values = [row | extra for row in usual]
         rows = sent_rows(self._table, values)
         return Batch(Write(self._table.name, tag, self._next_id(), "good", rows), values)
@@ -67,14 +67,14 @@ class HttpWriter:
 
     def deliver(self, batch: Batch, media_type: str | None = None, **headers: str) -> Try:
         began, nodes = time.monotonic(), self._context.nodes_in_turn(self._draw)
-        send = self._send_and_stay if self._table.dropped else self._send
+        send = self._send_and_stay if self._table.dropped else self.send
         while True:
             result = send(batch, next(nodes), PATIENCE, media_type, headers)
             if result and result.outcome in ("ack", "refused"):
                 self._context.recorder.add(Delivery(batch.write.tag, began, result.answered))
                 return result
 
-    def _send(
+    def send(
         self,
         batch: Batch,
         node: Node,
@@ -103,7 +103,7 @@ class HttpWriter:
         tables of a name it may have met.
         """
         answers: queue.Queue[Try] = queue.Queue()
-        self._context.spawn(lambda: answers.put(self._send(batch, node, PAST_ANY_PAUSE, *form)))
+        self._context.spawn(lambda: answers.put(self.send(batch, node, PAST_ANY_PAUSE, *form)))
         try:
             return answers.get(timeout=timeout)
         except queue.Empty:
@@ -139,7 +139,7 @@ class HttpWriter:
         batch = self.batch()
         self._context.recorder.add(batch.write)
         node = self._draw.choice(self._context.target.nodes)
-        self._context.spawn(self._send, batch, node, PAST_ANY_PAUSE)
+        self._context.spawn(self.send, batch, node, PAST_ANY_PAUSE)
         self.deliver(batch)
 
     def _reuse(self) -> None:

@@ -44,7 +44,7 @@ class OwnClient:
                 raise RuntimeError(f"The {self._language} client did not start")
             self._context.setup.programs_started.release()
             reader = self._context.spawn(self._read, program.stdout)
-            while self._context.writing(after=0.02):
+            while self._context.writing(after=self._table.rest):
                 if len(self._open) < _WINDOW:
                     program.stdin.write(self._next_call())
                     program.stdin.flush()

@@ -115,10 +115,10 @@ class Reader:
         draw = self._context.draws(f"{self._table}/scan")
         # A column's values can be read only until it is dropped.
         while not self._stop(draw.uniform(4, 8) if self._reshaped else draw.uniform(15, 45)):
-            self._scan(draw.choice(self._context.target.nodes))
-        next(node for node in self._context.nodes_in_turn(draw) if self._scan(node))
+            self.scan(draw.choice(self._context.target.nodes))
+        next(node for node in self._context.nodes_in_turn(draw) if self.scan(node))
 
-    def _scan(self, node: Node) -> bool:
+    def scan(self, node: Node) -> bool:
         listed = time.monotonic()
         try:
             table = self._context.catalog(node).load_table(self._table)

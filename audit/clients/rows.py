@@ -4,6 +4,7 @@ import base64
 import json
 import random
 import re
+import time
 import zlib
 from dataclasses import dataclass, replace
 from datetime import datetime
@@ -44,6 +45,7 @@ CHANGING_FIELDS = [
     )
 ]
 RETENTION_SECONDS = 30
+VISIT_SECONDS = 20
 BY_N = {
     "spec-id": 0,
     "fields": [{"source-id": 3, "field-id": 1000, "name": "n", "transform": "identity"}],
@@ -69,6 +71,10 @@ class Table:
     """Its history is kept for the whole run."""
     produced: bool = False
     """It takes JSON from Kafka's producers."""
+    gateways: bool = False
+    """Its writes have dozens of keys, and it keeps each key's latest row by `reading`."""
+    rest: float = 0.02
+    """The seconds between one writer's writes."""
 
     @property
     def bucket_counts(self) -> tuple[int, ...]:
@@ -76,6 +82,15 @@ class Table:
 
     def bucket_of(self, robot: str) -> int | None:
         return BucketTransform(self.bucket_counts[-1]).transform(StringType())(robot)
+
+    def draw_values(self, draw: random.Random, tag: str, frame: int) -> list[Values]:
+        if not self.gateways:
+            return make_values(draw, tag, draw_robots(draw), frame)
+        robots = [f"robot-{draw.randrange(200)}" for _ in range(draw.randint(10, 40))]
+        values = make_values(draw, tag, [*robots, visitor(time.monotonic())], frame)
+        # A counter that mostly rises, with ties and nulls.
+        counts = [None, *range(now := int(time.monotonic()) // 4, now + 4)]
+        return [row | {"reading": draw.choice(counts)} for row in values]
 
 
 @dataclass(frozen=True)
@@ -129,6 +144,11 @@ def make_values(draw: random.Random, tag: str, robots: list[str], frame: int = 4
 def _frame(draw: random.Random, size: int) -> bytes:
     """A large one repeats itself, so that it costs a node far more than its writer and reader."""
     return draw.randbytes(min(size, _NOISE_BYTES)) * max(1, size // _NOISE_BYTES)
+
+
+def visitor(at: float) -> str:
+    """A robot that is in every gateway's write for a while, and then never again."""
+    return f"visitor-{int(at // VISIT_SECONDS)}-of-the-depot"
 
 
 def draw_robots(draw: random.Random) -> list[str]:

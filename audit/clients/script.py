@@ -4,7 +4,7 @@ import uuid
 from dataclasses import replace
 
 from audit.clients.context import Context
-from audit.clients.rows import Batch, Table, draw_robots, make_values, other_rows, sent_rows
+from audit.clients.rows import Batch, Table, other_rows, sent_rows
 from audit.record import Write
 
 _REPEATS, _REUSED, _BAD = 0.2, 0.02, 0.01
@@ -36,7 +36,7 @@ class Script:
             reused = other_rows(draw, self._table, draw.choice(self._old), tag)
             self._context.recorder.add(reused.write)
             return reused
-        usual = make_values(draw, tag, draw_robots(draw), self._frame_bytes)
+        usual = self._table.draw_values(draw, tag, self._frame_bytes)
         values = [row | extra for row in usual]
         write_id = f"{self._name}:{self._count}"
         if draw.random() < 0.2:

@@ -25,6 +25,7 @@ from audit.record import (
     Lineage,
     MetadataFile,
     Note,
+    Ranked,
     Snapshot,
     Unreadable,
     Version,
@@ -47,6 +48,7 @@ class Versions:
         self._fetched: dict[str, Future[Any]] = {}
         self._pool = ThreadPoolExecutor(16)
         self._bounded: dict[int, str] = {}
+        self._latest_by: str | None = None
         self._transforms: dict[int, str] = {}
         self._entries: set[Entry] = set()
         self._needs: dict[str, list[str]] = {}
@@ -56,6 +58,7 @@ class Versions:
         """Starts on each version in a load that is new."""
         uuid, fields = metadata["table-uuid"], metadata["schemas"][0]["fields"]
         self._bounded = {x["id"]: _BOUNDED[x["name"]] for x in fields if x["name"] in _BOUNDED}
+        self._latest_by = metadata.get("properties", {}).get("firth.latest-by")
         for spec in metadata["partition-specs"]:
             self._transforms[spec["spec-id"]] = "".join(x["transform"] for x in spec["fields"])
         for snapshot in metadata.get("snapshots", []):
@@ -188,6 +191,9 @@ class Versions:
             self._context.recorder.add(DeleteFile(path, places))
         else:
             self._context.recorder.add(File(path, read_rows(data)))
+        if self._latest_by:
+            ranks = zip(data["robot"].to_pylist(), data[self._latest_by].to_pylist(), strict=True)
+            self._context.recorder.add(Ranked(path, list(ranks)))
 
 
 def _versions(metadata: Json) -> list[Json]:

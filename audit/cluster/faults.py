@@ -19,6 +19,10 @@ KINDS = (
     "kill-two", "kill-all", "kill-store", "storm",
     "stutter", "odd-stutter", "fail-data-puts", "second-failure", "third-failure", "twin",
 )  # fmt: skip
+CELL_KINDS = (
+    "kill", "long-pause", "cut-peers", "drain", "second-failure",
+    "pause", "cut-store", "kill-two", "store-errors", "stutter", "drain-cell", "kill-cell",
+)  # fmt: skip
 NEED_THE_STAND_IN = "cut-store", "store-errors", "fail-data-puts"
 _RHYTHMS = (0.45, 0.05), (0.9, 0.1), (0.9, 0.9), (1.8, 0.05), (1.9, 0.6), (3.0, 0.3)
 """Seconds stopped, and then running."""
@@ -42,6 +46,17 @@ def inspect(cluster: LocalCluster, recorder: Recorder) -> None:
             raise RuntimeError(f"{process.name} ended unasked; see its log")
         if has_rebalanced(http, node):
             recorder.add(Note("rebalancing"))
+    if len(busy_cells(cluster)) > 1:
+        recorder.add(Note("looks that found several busy cells"))
+
+
+def busy_cells(cluster: LocalCluster) -> list[list[Process]]:
+    """The nodes of each cell that is taking writes."""
+    reply = Http(cluster.target).call("GET", cluster.target.nodes[0].url + "/api/cluster")
+    nodes = reply.json().get("nodes", [])
+    cells = {node["name"]: node.get("cell") for node in nodes}
+    busy = {cells[node["name"]] for node in nodes if node.get("bytes_per_second")} - {None}
+    return [[x for x in cluster.nodes if cells.get(x.name) == cell] for cell in sorted(busy)]
 
 
 class Faults:
@@ -68,6 +83,7 @@ class Faults:
     def _inflict(self, kind: str) -> None:
         cluster, draw = self._cluster, self._random
         one = draw.sample(cluster.nodes, 1)
+        cell = draw.choice(busy_cells(cluster))[: len(cluster.nodes) // 2] if "cell" in kind else []
         plans: dict[str, tuple[Callable[[list[Process], float], None], list[Process], float]] = {
             "kill": (self._kill, one, draw.uniform(0, 6)),
             "pause": (self._pause, one, draw.uniform(1.5, 6)),
@@ -86,6 +102,8 @@ class Faults:
             "second-failure": (self._chain, draw.sample(cluster.nodes, 2), _PAST_BOTH_LIMITS),
             "third-failure": (self._chain, draw.sample(cluster.nodes, 3), _PAST_BOTH_LIMITS),
             "twin": (self._twin, one, 2 * _PAST_BOTH_LIMITS),
+            "drain-cell": (partial(self._lose, signal.SIGTERM), cell, _PAST_BOTH_LIMITS),
+            "kill-cell": (partial(self._lose, signal.SIGKILL), cell, _PAST_BOTH_LIMITS),
         }
         harm, victims, seconds = plans[kind]
         if kind in _AILMENTS and len(self._losses) > _MOST_LOSSES:
@@ -107,6 +125,17 @@ class Faults:
             victim.kill()
         time.sleep(seconds)
         self._cluster.start(victims)
+
+    def _lose(self, how: signal.Signals, victims: list[Process], seconds: float) -> None:
+        """They go together, and return in pairs so that their starts do not fill the machine."""
+        for victim in victims:
+            victim.signal(how)
+        time.sleep(seconds)
+        for victim in victims:
+            if (status := victim.wait()) and how == signal.SIGTERM:
+                self._recorder.add(Crash(victim.name, f"exited with {status} after SIGTERM"))
+        for first in range(0, len(victims), 2):
+            self._cluster.start(victims[first : first + 2])
 
     def _pause(self, victims: list[Process], seconds: float) -> None:
         victims[0].signal(signal.SIGSTOP)

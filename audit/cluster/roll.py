@@ -5,7 +5,9 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -56,6 +58,19 @@ class Roll:
         self._cluster.start([last])
         self._restart(first, FIRTH)
         self._expect(before + 1 in self._bucket_formats(), "records at the new level")
+
+    def by_rounds(self) -> None:
+        """Upgrades as the manual says, but without its rests, and one round is killed."""
+        before, rounds = self._level(), self._status()["rounds"]
+        for index, names in enumerate(rounds):
+            nodes = [node for node in self._cluster.nodes if node.name in names]
+            kill = index == len(rounds) // 2
+            with ThreadPoolExecutor(len(nodes)) as pool:
+                list(pool.map(partial(self._restart, program=FIRTH, kill=kill), nodes))
+            if len(nodes) > 1:
+                self._recorder.add(Note("rounds of several nodes"))
+        finished = self._upgrade("finish")
+        self._expect(finished.returncode == 0 and self._level() == before + 1, "finishes")
 
     def _restart(self, node: Process, program: str, kill: bool = False) -> None:
         with self._fault("kill" if kill else "restart", node):

@@ -1,0 +1,30 @@
+"""Reads a table's latest rows with PyIceberg, through any node."""
+
+import time
+
+from pyiceberg.exceptions import NoSuchTableError, RESTError
+
+from audit.clients.context import Context
+from audit.clients.rows import Table, read_rows
+from audit.clients.versions import patiently
+from audit.record import Latest
+
+
+def read_latest_rows(context: Context, table: Table) -> None:
+    draw, seen = context.draws(f"{table.name}/latest"), False
+    while context.writing(after=1):
+        sent = time.monotonic()
+        try:
+            catalog = context.catalog(draw.choice(context.target.nodes))
+            latest = catalog.load_table(f"{table.name}__latest")
+        except NoSuchTableError:
+            if seen:
+                raise
+            continue
+        except (OSError, RESTError):
+            continue
+        answered, seen = time.monotonic(), True
+        snapshot = latest.current_snapshot()
+        if source := snapshot and snapshot.summary and snapshot.summary["firth.source-snapshot-id"]:
+            rows = read_rows(patiently(lambda each: each.scan().to_arrow(), latest))
+            context.recorder.add(Latest(table.name, sent, answered, int(source), rows))
