@@ -128,10 +128,7 @@ def _record(arguments: argparse.Namespace, folder: Path) -> None:
     with started(cluster), workload(cluster.target, run, record) as prelude:
         until = time.monotonic() + arguments.seconds
         if roll and run.cells:
-            faults, third = Faults(cluster, recorder, seed, prelude), len(arguments.faults) // 3
-            faults.run(arguments.faults[:third], 0)
-            roll.by_rounds()
-            faults.run(arguments.faults[third:], until)
+            Faults(cluster, recorder, seed, prelude).around(roll.by_rounds, arguments.faults, until)
         elif roll:
             roll.run()
         elif cuts:

@@ -200,8 +200,9 @@ def _cell_tables(namespace: str) -> list[Table]:
 
 def _cell_writers(context: Context) -> None:
     tables = _cell_tables(context.setup.namespace)
+    own = tables[:_TABLES_OF_OWN_CLIENTS]
     work = [HttpWriter(context, x, f"http-{n}").run for x in tables for n in range(2)]
-    work += [OwnClient(context, x, each).run for x in tables[:3] for each in LANGUAGES]
+    work += [OwnClient(context, x, each).run for x in own for each in LANGUAGES]
     work += [FlightWriter(context, x, "flight-0", 40).run for x in tables[1:]]
     join(list(map(context.spawn, work)))
 
@@ -209,10 +210,15 @@ def _cell_writers(context: Context) -> None:
 def _cell_operators(context: Context) -> None:
     visited, guarded, wide, moved = _cell_tables(context.setup.namespace)
     work = [Revoker(context, guarded, kind).run for kind in CLAIMS]
-    work += [Eraser(context, visited).run, Admin(context, moved).spread_now_and_then]
+    work.append(Admin(context, moved).spread_now_and_then)
     work += [partial(read_latest_rows, context, table) for table in (visited, guarded)]
     work.append(partial(import_again_and_again, context, wide.name, False, False))
     join(list(map(context.spawn, work)))
+
+
+def _eraser(context: Context) -> None:
+    """Its searches of the store would hold up the other reads in its process."""
+    Eraser(context, _cell_tables(context.setup.namespace)[0]).run()
 
 
 def _renamer(context: Context) -> None:
@@ -317,7 +323,8 @@ def workload(target: Target, run: Run, record: Path) -> Iterator[Callable[[], No
         groups, programs, doubled = [_roll_writers], len(LANGUAGES), []
         shelves = [[table] for table in _roll_tables(namespace)]
     if run.cells:
-        groups, programs = [_cell_writers, _cell_operators, _renamer], len(LANGUAGES) * 3
+        groups = [_cell_writers, _cell_operators, _eraser, _renamer]
+        programs = len(LANGUAGES) * _TABLES_OF_OWN_CLIENTS
         shelves = [[table] for table in _cell_tables(namespace)]
         doubled = [table for table in _cell_tables(namespace) if table.doublings]
     feeds = _feed_tables(namespace) if run.feeds else []

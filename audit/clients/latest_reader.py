@@ -7,7 +7,7 @@ from pyiceberg.exceptions import NoSuchTableError, RESTError
 from audit.clients.context import Context
 from audit.clients.rows import Table, read_rows
 from audit.clients.versions import patiently
-from audit.record import Latest
+from audit.record import Latest, Unreadable
 
 
 def read_latest_rows(context: Context, table: Table) -> None:
@@ -26,5 +26,9 @@ def read_latest_rows(context: Context, table: Table) -> None:
         answered, seen = time.monotonic(), True
         snapshot = latest.current_snapshot()
         if source := snapshot and snapshot.summary and snapshot.summary["firth.source-snapshot-id"]:
-            rows = read_rows(patiently(lambda each: each.scan().to_arrow(), latest))
-            context.recorder.add(Latest(table.name, sent, answered, int(source), rows))
+            try:
+                rows = read_rows(patiently(lambda each: each.scan().to_arrow(), latest))
+                context.recorder.add(Latest(table.name, sent, answered, int(source), rows))
+            except FileNotFoundError as error:
+                uuid = str(latest.metadata.table_uuid)
+                context.recorder.add(Unreadable(uuid, 0, sent, time.monotonic(), str(error)))

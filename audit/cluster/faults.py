@@ -19,9 +19,10 @@ KINDS = (
     "kill-two", "kill-all", "kill-store", "storm",
     "stutter", "odd-stutter", "fail-data-puts", "second-failure", "third-failure", "twin",
 )  # fmt: skip
+_OF_A_CELL = "drain-cell", "kill-cell"
 CELL_KINDS = (
     "kill", "long-pause", "cut-peers", "drain", "second-failure",
-    "pause", "cut-store", "kill-two", "store-errors", "stutter", "drain-cell", "kill-cell",
+    "pause", "cut-store", "kill-two", "store-errors", "stutter", *_OF_A_CELL,
 )  # fmt: skip
 NEED_THE_STAND_IN = "cut-store", "store-errors", "fail-data-puts"
 _RHYTHMS = (0.45, 0.05), (0.9, 0.1), (0.9, 0.9), (1.8, 0.05), (1.9, 0.6), (3.0, 0.3)
@@ -80,10 +81,23 @@ class Faults:
             self._inflict(kind)
         time.sleep(max(0, until - time.monotonic()))
 
+    def around(self, upgrade: Callable[[], None], kinds: Sequence[str], until: float) -> None:
+        """A cell's faults come last, since a lightly loaded cluster then stays one cell."""
+        small = [kind for kind in kinds if kind not in _OF_A_CELL]
+        self._random.shuffle(small)
+        self.run(small[: len(small) // 3], 0)
+        upgrade()
+        self.run(small[len(small) // 3 :], until)
+        self.run([kind for kind in kinds if kind in _OF_A_CELL], 0)
+
     def _inflict(self, kind: str) -> None:
         cluster, draw = self._cluster, self._random
         one = draw.sample(cluster.nodes, 1)
-        cell = draw.choice(busy_cells(cluster))[: len(cluster.nodes) // 2] if "cell" in kind else []
+        cell = (
+            draw.choice(busy_cells(cluster))[: len(cluster.nodes) // 2]
+            if kind in _OF_A_CELL
+            else []
+        )
         plans: dict[str, tuple[Callable[[list[Process], float], None], list[Process], float]] = {
             "kill": (self._kill, one, draw.uniform(0, 6)),
             "pause": (self._pause, one, draw.uniform(1.5, 6)),
