@@ -99,7 +99,8 @@ class Versions:
         paths = [path for path in self._list(location) if path.endswith(".metadata.json")]
         if not paths:
             return None
-        return {"metadata-location": max(paths), "metadata": patiently(self._metadata, max(paths))}
+        last = max(paths, key=lambda path: path.rpartition("/")[2])  # in whichever folder
+        return {"metadata-location": last, "metadata": patiently(self._metadata, last)}
 
     def finish(self) -> None:
         join(list(self._reads.values()))
