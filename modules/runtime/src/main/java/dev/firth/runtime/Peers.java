@@ -63,7 +63,7 @@ public interface Peers {
    */
   void forward(String url, Request request, Consumer<Answer> callback);
 
-  /** Closes the connection for calls, so that the next one goes where the address leads then. */
+  /** Closes every connection to an address, so that the next request goes where it leads then. */
   default void hangUp(String url) {}
 
   /**

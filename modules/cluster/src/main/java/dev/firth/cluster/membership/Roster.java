@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,6 +48,9 @@ public final class Roster {
 
   /** When each address left, unless it has come back. */
   private final Map<String, Long> leftMs = new HashMap<>();
+
+  /** Every address that a member has had. */
+  private final Set<String> addresses = new HashSet<>();
 
   private long counter;
   private List<Member> members = List.of();
@@ -154,6 +158,12 @@ public final class Roster {
     members = next;
     ring = next.stream().sorted(BY_ID).toList();
     byId = nextById;
+    for (Member member : added) {
+      // A connection may lead to the address's last process, which can live on and refuse all.
+      if (!addresses.add(member.url())) {
+        context.peers().hangUp(member.url());
+      }
+    }
   }
 
   private int indexOf(Member member) {

@@ -16,6 +16,7 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Request;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,6 +38,7 @@ class MembershipTest {
   private final ManualLoop loop = new ManualLoop(7);
   private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new HashMap<>();
   private final Set<Member> everFoundDead = new HashSet<>();
+  private final List<String> hangUps = new ArrayList<>();
   private boolean refusing;
   private String padding = "";
   private final Store shared = new MemoryStore(loop::wallMs);
@@ -50,6 +52,29 @@ class MembershipTest {
     assertThat(loop.nowMs() - startMs).isLessThan(10_000);
     assertThat(crowd).allMatch(node -> node.roster().members().size() == 500);
     assertThat(requestsPerNodeSecond(crowd)).isBetween(2.5, small * 1.1);
+  }
+
+  /** Connections may still lead to a process that hung there, and has woken. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeHangsUpOnlyOnAnAddressThatHasPassedToANewMember(boolean retiredLongAgo) {
+    Context context = Fixtures.context(loop, shared, "self", new DirectPeers("http://self"));
+    Member self = context.self();
+    Member old = new Member("old", "n", "http://n", "grpc://n", null, self.highestLevel());
+    Member twin = new Member("twin", "n", "http://n", "grpc://n", null, self.highestLevel());
+    Roster roster = new Roster(context);
+    roster.learn(1, List.of(self));
+    roster.learn(2, List.of(old, self));
+    if (retiredLongAgo) {
+      roster.learn(3, List.of(self));
+      loop.advance(3_600_000);
+    }
+    assertThat(hangUps).isEmpty();
+
+    roster.learn(4, List.of(old, twin, self).subList(retiredLongAgo ? 1 : 0, 3));
+    roster.learn(5, List.of(twin, self));
+
+    assertThat(hangUps).containsExactly("http://n");
   }
 
   /** MinIO takes 255 bytes between two slashes of a key, and any store 1,024 in all. */
@@ -185,6 +210,11 @@ class MembershipTest {
     @Override
     public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {
       handlers.put(url + operation, handler);
+    }
+
+    @Override
+    public void hangUp(String to) {
+      hangUps.add(to);
     }
 
     @Override

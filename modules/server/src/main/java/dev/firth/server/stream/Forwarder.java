@@ -39,6 +39,13 @@ public final class Forwarder {
     return withLink(url, _ -> {}).opened;
   }
 
+  /** See {@link dev.firth.runtime.Peers#hangUp}. */
+  public void hangUp(String url) {
+    if (links.get(url) instanceof ForwardLink link) {
+      link.fail("The connection to " + url + " was given up");
+    }
+  }
+
   /** A new link is used before it is dialled, as the dial may fail at once. */
   private ForwardLink withLink(String url, Consumer<ForwardLink> use) {
     ForwardLink known = links.get(url);

@@ -70,6 +70,27 @@ class ForwarderTest extends StreamFixture {
   }
 
   @Test
+  void afterAHangUpSharesGoWhereTheAddressLeadsThen() {
+    EmbeddedChannel old = new EmbeddedChannel();
+    EmbeddedChannel successor = new EmbeddedChannel();
+    var channels = List.<Channel>of(old, successor).iterator();
+    NettyPeers peers = new NettyPeers(loop, (_, _, _) -> completedFuture(channels.next()));
+    List<Answer> answers = new ArrayList<>();
+    peers.forward("http://far", share("w:1"), answers::add);
+    loop.advance(50);
+
+    peers.hangUp("http://far");
+    peers.forward("http://far", share("w:2"), answers::add);
+    loop.advance(50);
+
+    assertThat(old.isOpen()).isFalse();
+    assertThat(answers).hasSize(1).allMatch(Answer.Refusal.class::isInstance);
+    assertThat(successor.outboundMessages()).hasSize(1);
+    old.releaseOutbound();
+    successor.releaseOutbound();
+  }
+
+  @Test
   void linksToManyNodesShareOneTimer() {
     AtomicInteger timers = new AtomicInteger();
     InvocationHandler counting =
