@@ -100,6 +100,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [`fleet`, `fleet-gateways` and `fleet-kill` at 7d1cb8c5](fleet-at-7d1cb8c5.md)
 - [Figures before 0.4.0](figures-before-0.4.md): commands, imports, write IDs, old tables, faults and 1,000 nodes.
 - [The timed runs of release 0.4.0](figures-of-0.4.md)
+- [The figures of 0.6](figures-of-0.6.md), and [those of builds before it](figures-before-0.6.md)
 - [The fleet with gateways, on 70 small machines](gateways-on-separate-machines.md)
 - [The reproductions of earlier bugs, run before release 0.4](reproductions-before-0.4.md)
 - [A newcomer's trial of the manual of 0.4](newcomer-trial-of-0.4.md)
