@@ -64,6 +64,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [A node that lost the store as it joined hung reads](joining-node-hung-reads.md)
 - [Live nodes were deposed while a large cluster started](live-spares-deposed-at-a-start.md)
 - [A node rejoined while its log's puts still failed](node-rejoined-with-a-stuck-log.md)
+- [A few failed reads excused a stuck log for 30 s](failed-reads-excused-a-stuck-log.md)
 - [Reads hung on a node that had long lost the store](reads-hang-without-the-store.md)
 - [Three seeds that broke the 15 s](seeds-that-broke-the-15-s.md)
 - [`written` failed for as long as two nodes were cut from each other](written-failed-in-a-cut.md)

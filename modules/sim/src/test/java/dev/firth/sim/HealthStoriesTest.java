@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Which nodes are replaced, how soon, and which are left alone. */
 @Tag("slow")
@@ -224,7 +226,13 @@ class HealthStoriesTest {
     story.end();
   }
 
-  @Stories
+  static LongStream fortySeeds() {
+    return LongStream.rangeClosed(1, 40);
+  }
+
+  /** In about one seed of eight, several reads in a row fail. */
+  @ParameterizedTest
+  @MethodSource("fortySeeds")
   void anOwnerWhoseLogPutsFailIsReplacedThoughSomeReadsOfItsLogFailToo(long seed) {
     Story story = new Story(seed, 1);
     Stream stream = story.stream(0);
