@@ -1,5 +1,6 @@
 package dev.firth.cluster.routing;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.cluster.Context;
@@ -58,6 +59,7 @@ public final class ClockQuorum implements LogClock {
   private final Placement placement;
   private final Detours detours;
   private final List<Round> rounds = new ArrayList<>();
+  private final Set<Member> late = new HashSet<>();
 
   public ClockQuorum(
       Context context, ClusterClock clock, Health health, Placement placement, Detours detours) {
@@ -73,6 +75,7 @@ public final class ClockQuorum implements LogClock {
           return completedFuture(Json.write(clock.time()));
         });
     health.onHeartbeat(this::read);
+    context.life().every(Timing.MEMORY_MS, () -> late.removeIf(m -> !health.seemsWell(m)));
     context.life().every(Timing.TRIP_MS / 2, () -> List.copyOf(rounds).forEach(this::advance));
   }
 
@@ -124,13 +127,30 @@ public final class ClockQuorum implements LogClock {
         complete = false;
         // Letters cost puts, so none is written while those in reach can make a majority.
         boolean cut = 2 * unheard.stream().filter(health::outOfReach).count() >= referees.size();
-        unheard.forEach(referee -> ask(round, referee, cut));
+        toAsk(round, unheard, unheard.size() - (referees.size() - 1) / 2)
+            .forEach(referee -> ask(round, referee, cut));
       }
     }
     if (complete) {
       rounds.remove(round);
       round.done.complete(null);
     }
+  }
+
+  /** Only as many as are needed, until one is late. That is then the last to be chosen. */
+  private List<Member> toAsk(Round round, List<Member> unheard, int needed) {
+    long waiting = unheard.stream().filter(round.asked::contains).count();
+    if (context.loop().nowMs() - round.sinceMs >= Timing.TRIP_MS) {
+      unheard.stream().filter(round.asked::contains).forEach(late::add);
+      return unheard;
+    } else if (unheard.stream().filter(m -> !late.contains(m)).count() < needed) {
+      return unheard;
+    }
+    return unheard.stream()
+        .filter(m -> !late.contains(m) && !round.asked.contains(m))
+        .sorted(comparingInt(m -> m.url().hashCode() * context.self().id().hashCode()))
+        .limit(Math.max(0, needed - waiting))
+        .toList();
   }
 
   private void ask(Round round, Member referee, boolean cut) {
@@ -154,10 +174,12 @@ public final class ClockQuorum implements LogClock {
         body -> {
           clock.hear(Json.read(body, ClusterClock.Time.class), round.sinceMs);
           round.heard.add(referee);
+          late.remove(referee);
           advance(round);
         },
         _ -> {
           pending.remove(referee);
+          late.add(referee);
           if (!round.done.isDone()) {
             health.doubt(referee);
           }
