@@ -51,6 +51,56 @@ The cost grows with the square of the nodes. At the same price for each call, ea
 | Check once for each flush, which waits for all owners anyway | In a partition the evidence is a heartbeat, which is older than a short stop. And an heir goes by the dates in the log, which would be unchecked. |
 | Put ticks on the store's whole seconds, and date a write by its put's `Date` | All tables would tick together, cuts between ticks would stay open to the fault, and order would depend on the store's clock. |
 
+## A quorum of three in each cell: built, and taken back
+
+Order needs no true time, only that a later write gets a later date. The commit "Exchange times with a majority of a cell's three referees" tries that. It closes most of the fault, at a cost that does not grow with the cluster.
+
+**The argument.** A cell's first three live members are its *referees*. In a round, a node exchanges times with a majority of them, and both sides move up to the later. It *announces* its time after it has dated a write and before it acknowledges that. It *checks* its time after a write has come and before it stores a date. If one write is acknowledged before another is sent, the first's announcement has ended before the second's check begins. The two majorities share a referee, whose clock never goes back. So the second date is no earlier, whichever nodes were stopped.
+
+| Question | Answer |
+|---|---|
+| Can one call do both? | No. A flush dates a write when it is durable, a whole put after the check. Without the second round, 8 of 30 seeds of an early story broke the order. |
+| Which three? | Those of the node's cell, and of any cell that the plan gives a table in the segment. So 300 light tables need one set. A table's committers change with its versions, and a cell's tables together name most of its nodes. Three for the cluster would each take about 10,000 calls a second from 1,000 writers, by arithmetic. |
+| Bundles | The coordinator checks beside its proposal, since flushes use its date as it is. Without that, 2 of 4 seeds broke the order. Owners then need no check of their own. |
+| Dates in the log | They move on by what the clock has gained, plus the time that the check took. |
+| A paused referee | All three are asked, so one holds up nobody. Two hold up their cell until one wakes or is frozen. |
+| A partition | A referee's letter serves, or its heartbeat. An announcement needs only a heartbeat with a late enough time. |
+
+**What it gains.** `ManyStoppedClocksStoriesTest`, in that commit, stops every subset of five nodes, and cuts it from the rest.
+
+| Story | Seeds that fail with one peer | With referees |
+|---|---|---|
+| A write, a bundle, and a write in a lasting partition | 22 of 30 | 0 of 100 |
+| The second write's owner dies at once | 19 of 30 | 0 of 100 |
+| Another node dies during the stop | Not run | **3 of 3** that were chosen for it |
+
+**What it costs.** The waits are means of eight seeds, which scatter by about 0.7 s.
+
+| Scenario | One peer | Referees |
+|---|---|---|
+| `gateways-16`: cores, calls a second | 8.9; 15,043 | 9.6; 16,655 |
+| `gateways-64` | 7.4; 10,863 | 8.2; 12,727 |
+| `gateways-16`: longest until visible | 2.4 s | 4.0 s |
+| `one-kill`: longest wait, and until visible | 5.2 s; 4.7 s | 5.5 s; 5.2 s |
+| `one-pause` | 5.8 s; 4.9 s | **6.5 s**; 5.4 s |
+
+**What went wrong on the way.**
+
+- With letters alone, and both rounds at every owner of a bundle, three stories of partitions missed the 15 s, and one whose letters are lost took no write. Heartbeats and the coordinator's check mended those, as far as they were run again: one story in full, and two for 90 of their 500 seeds.
+- A date that moves across a tick takes a bundle's part behind it along, and that tick then has no version. `gateways-16` made 117 versions in place of 121. Letting such a write wait for the part gave 125 in one run and 123 in the next, with the 4.0 s above, so it is rarer but not gone.
+- We took `one-pause`'s loss for the CPU of the calls. Asking only two referees until one is late cut those by a third, but gave 6.3 s, and 6.3 s until visible. It is the commit "Ask a third referee only when another is late".
+- Our first stories of five nodes proved little, since the planner had gathered their narrow table on one node. Removing a safeguard showed that.
+
+**Why it was taken back.**
+
+- The fault would have stayed a known issue. Majorities overlap only while nodes agree on the referees, so it remains when one dies, as the third story shows. By the argument it also remains when one joins, when a table changes cells, and when a referee is stopped between a write's arrival and its check.
+- `one-pause` lost 0.7 s, where we had allowed half a second.
+- It changes the path of every acknowledgement, and was not tested enough for a release. Half of the simulation's test classes had run, with no failure. The rest, the fresh seeds and the tests of real processes had not.
+
+To close the rest, a change of referees must pass through majorities of both the old and the new, and a write must be dated only after its check.
+
+## Where it stands
+
 This is no term, since a node could tell. It stays a known issue.
 
 **Tests.** `StoppedClocksStoriesTest`, whose `aWriteKeepsItsPlaceThoughTwoNodesAreStoppedTogether` is expected to fail.

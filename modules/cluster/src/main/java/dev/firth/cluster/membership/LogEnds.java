@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.log.LogGuard;
+import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Timing;
@@ -25,15 +26,27 @@ public final class LogEnds implements LogGuard {
   private final Context context;
   private final Health health;
   private final Heartbeat heartbeat;
+  private final ClusterClock clock;
 
   /** Which heir is told. It is the next one whenever one fails to answer. */
   private int turn;
 
-  public LogEnds(Context context, Health health, Heartbeat heartbeat) {
+  public LogEnds(Context context, Health health, Heartbeat heartbeat, ClusterClock clock) {
+    this.clock = clock;
     this.context = context;
     this.health = health;
     this.heartbeat = heartbeat;
     context.peers().serve(TELL, body -> hear(Json.read(body, Word.class)));
+  }
+
+  @Override
+  public CompletableFuture<?> checkClock() {
+    return health.clockCheck().check();
+  }
+
+  @Override
+  public long clockLeadMs() {
+    return clock.leadMs();
   }
 
   /** The last heartbeat is the one recent object that is never deleted. */

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +35,10 @@ final class Watcher {
   private final Heartbeat heartbeat;
   private final Probes probes;
   private final Links links;
+  private final ClockCheck clockCheck;
   private final Predicate<Member> suspect;
   private final Map<String, Watch> watches = new LinkedHashMap<>();
   private Runnable changed = () -> {};
-  private ObjLongConsumer<NodeRecord> reader = (_, _) -> {};
   private int farStep;
   private long reserveUntilMs = Watch.NEVER;
 
@@ -49,12 +48,14 @@ final class Watcher {
       Heartbeat heartbeat,
       Probes probes,
       Links links,
+      ClockCheck clockCheck,
       Predicate<Member> suspect) {
     this.context = context;
     this.roster = roster;
     this.heartbeat = heartbeat;
     this.probes = probes;
     this.links = links;
+    this.clockCheck = clockCheck;
     this.suspect = suspect;
   }
 
@@ -71,10 +72,6 @@ final class Watcher {
             });
     context.life().every(Timing.TRIP_MS, this::round);
     context.life().after(0, this::round);
-  }
-
-  void onRead(ObjLongConsumer<NodeRecord> listener) {
-    reader = listener;
   }
 
   Collection<Watch> watches() {
@@ -217,12 +214,14 @@ final class Watcher {
   }
 
   private CompletableFuture<Probes.Outcome> probe(Member member) {
+    long askedMs = context.loop().nowMs();
     return probes
         .probe(member)
         .thenApply(
             outcome -> {
               if (outcome instanceof Probes.Outcome.Answered) {
                 links.heard(member);
+                clockCheck.heard(member, askedMs);
               }
               return outcome;
             });
@@ -266,7 +265,7 @@ final class Watcher {
           watch.damaged = false;
           watch.saw(record, sentMs, context.loop().nowMs());
           // However nodes are split, some node on each side reads a record of the other.
-          reader.accept(record.value(), watch.sentAfterMs(record.value(), sentMs));
+          clockCheck.read(record.value(), watch.sentAfterMs(record.value(), sentMs));
           if (suspect.test(watch.member()) && !context.life().over()) {
             changed.run();
           }

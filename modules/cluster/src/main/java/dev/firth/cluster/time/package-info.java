@@ -5,9 +5,8 @@
  * takes the cluster's from its first quick probe. From then on it moves up to any later time that a
  * probe brings, so nodes agree to within the quickest message.
  *
- * <p>A hypervisor can stop all of a machine's clocks. So a node exchanges times with a majority of
- * three peers before it puts a log segment, and again before it acknowledges that: see {@code
- * ClockQuorum}.
+ * <p>A hypervisor can stop all of a machine's clocks. So before a node puts a log segment, it asks
+ * a peer for the time, and corrects the segment's dates: see {@code ClockCheck}.
  *
  * <p>One node reads the store's clock every 16 s. If eight readings in a row contradict the
  * cluster's (64, if the store's machines have lately disagreed), it announces a correction 4 s
