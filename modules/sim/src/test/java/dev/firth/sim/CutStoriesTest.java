@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cuts that leave every node alive, and its heartbeats landing. */
 @Tag("slow")
@@ -232,6 +234,28 @@ class CutStoriesTest {
     assertThat(counter(owner, "incarnations")).isOne();
     assertThat(story.owner(0)).isSameAs(owner);
     story.end();
+  }
+
+  /** A client stays with a node that answers its pings. */
+  @Test
+  @ExpectedToFail(
+      value = "It takes its record to be out of its heirs' reach too, for any time",
+      withExceptions = AssertionError.class)
+  void aNodeThatHasLostItsRecordItsLogAndItsPeersSendsClientsAway() {
+    Story story = new Story(0, 1);
+    Stream stream = story.stream(0);
+    story.write(stream);
+    Host old = story.owner(0);
+    story.rig.running().stream()
+        .filter(host -> host != old)
+        .forEach(host -> cutBetween(story, host.name(), old.name()));
+    story.faults.hold(
+        request -> request.from() == old && request.key().matches("(nodes|logs)/.*"), FOREVER);
+
+    story.writeFor(stream, 15_000);
+
+    assertThat(story.owner(0)).isNotSameAs(old);
+    assertThat(old.node().writes().ping()).isInstanceOf(Answer.Refusal.class);
   }
 
   private static void every(Story story, long ms, Runnable action) {
