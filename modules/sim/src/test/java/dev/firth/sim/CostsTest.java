@@ -44,6 +44,7 @@ class CostsTest {
   void writesGetRoundSlowKeysThatLieOnEveryProcessOfTheStore() {
     Scenario.Report report = Scenario.SLOW_KEYS.run(0, null, null);
     assertThat(report.broken()).as(report.figures()).allMatch(limit -> limit.startsWith("P1"));
+    assertThat(report.figures()).as("a median under 1 s").contains("wait for an ack p50 0.");
   }
 
   private static String timeline(long seed) {
