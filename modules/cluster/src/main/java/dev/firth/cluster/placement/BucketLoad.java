@@ -23,6 +23,11 @@ public record BucketLoad(Key key, int buckets, long load) {
     }
   }
 
+  /** An idle bucket weighs a little too, so that such buckets are dealt evenly. */
+  static BucketLoad of(OwnedBucket bucket) {
+    return new BucketLoad(Key.of(bucket), bucket.table().known().buckets(), 1 + bucket.load());
+  }
+
   static long total(Collection<BucketLoad> some) {
     return some.stream().mapToLong(BucketLoad::load).sum();
   }

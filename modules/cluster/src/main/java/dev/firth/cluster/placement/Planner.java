@@ -16,9 +16,11 @@ import dev.firth.cluster.placement.Plan.Weight;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Timing;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,7 +56,14 @@ final class Planner {
   /** Tells a node which of its buckets to hand to which others. */
   record Order(String incarnation, List<Parcel> parcels) {}
 
-  record Parcel(Member to, List<BucketLoad.Key> buckets) {}
+  record Parcel(Member to, List<BucketLoad.Key> buckets) {
+    /** One for each node that is to get any. */
+    static List<Parcel> of(Map<BucketLoad.Key, Member> targets) {
+      Map<Member, List<BucketLoad.Key>> byNode = new LinkedHashMap<>();
+      targets.forEach((key, to) -> byNode.computeIfAbsent(to, _ -> new ArrayList<>()).add(key));
+      return byNode.entrySet().stream().map(to -> new Parcel(to.getKey(), to.getValue())).toList();
+    }
+  }
 
   /** The nodes to which a table's buckets go in turn. */
   record Home(List<Member> nodes) {}

@@ -64,7 +64,7 @@ final class SealedLog {
 
   private final String cause;
   private final Map<TableRef, Phase> phases = new LinkedHashMap<>();
-  private final CompletableFuture<Map<BucketLoad.Key, Member>> successors;
+  private final CompletableFuture<Placement.Dealt> dealt;
 
   /** The tables that have failed here, or are overdue, so that other heirs should try them too. */
   private final Set<TableRef> troubled = new HashSet<>();
@@ -104,7 +104,7 @@ final class SealedLog {
     List<BucketLoad> logged = contents.tables().stream().flatMap(TableRecovery::costs).toList();
     Placement placement = tools.directory().placement();
     long load = contents.progress().load();
-    this.successors = takers.thenApply(ready -> placement.deal(dead, load, logged, ready));
+    this.dealt = takers.thenApply(ready -> placement.deal(dead, load, logged, ready));
   }
 
   long end() {
@@ -191,6 +191,13 @@ final class SealedLog {
 
   private void start(TableRecovery table) {
     phases.put(table.ref(), Phase.RUNNING);
+    Futures.logFailure(
+        dealt.thenAccept(
+            deal ->
+                deal.displacements().stream()
+                    .filter(notice -> notice.hot().key().table().equals(table.ref()))
+                    .forEach(tools.directory().placement()::announce)),
+        "Announcing a hot bucket");
     Futures.on(
         recoverInTurn(table)
             .whenComplete((_, _) -> queue.ended(table.ref()))
@@ -383,7 +390,7 @@ final class SealedLog {
     List<Integer> indexes = IntStream.range(0, left.size()).boxed().toList();
     return Futures.done()
         .thenCompose(_ -> tools.ids().extend(left.stream().map(table::ids).toList()))
-        .thenCombine(successors, (ids, _) -> ids)
+        .thenCombine(dealt, (ids, _) -> ids)
         .thenCompose(
             ids ->
                 Futures.map(
@@ -404,7 +411,8 @@ final class SealedLog {
       TableRecovery table, Read read, IdSnapshot ids, StreamTable head) {
     Directory directory = tools.directory();
     Member next =
-        Optional.ofNullable(successors.join().get(new BucketLoad.Key(read.table(), read.bucket())))
+        Optional.ofNullable(
+                dealt.join().successors().get(new BucketLoad.Key(read.table(), read.bucket())))
             .filter(tools.health()::seemsWell)
             .orElseGet(() -> directory.place(read, head));
     List<Tail> tails =
