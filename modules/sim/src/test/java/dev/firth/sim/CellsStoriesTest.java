@@ -57,6 +57,30 @@ final class CellsStoriesTest {
     finish();
   }
 
+  /** The planner moves nothing in a cell so soon after a handoff. */
+  @Stories
+  void theHeirOfAHotBucketPassesItsOwnOnDuringTheTakeover(long seed) {
+    start(seed, 0);
+    evenLoad = true;
+    IntStream.range(0, 8).forEach(i -> rig.start("node-" + i).pretend(256, 0.5));
+    world.run(5_000);
+    StreamTable table = write("first", BUCKETS);
+    int hot = 0;
+    IntStream.range(0, 8).forEach(_ -> keepWriting(new Stream(rig.clients(), table, hot, true)));
+    world.run(30_000);
+    List<String> before = ownerList(table);
+    rig.faults().crash(host(before.get(hot)), Faults.UNTIL_HEALED);
+
+    until(() -> !ownerList(table).get(hot).equals(before.get(hot)));
+    world.run(2_000);
+
+    List<String> after = ownerList(table);
+    String heir = after.get(hot);
+    assertThat(before).contains(heir);
+    assertThat(Collections.frequency(after, heir)).isEqualTo(1);
+    finish();
+  }
+
   @Stories
   void neitherFailoverNorANewTableWaitsForAPlannerThatIsCutOff(long seed) {
     start(seed, 18);
