@@ -129,8 +129,11 @@ final class Deal {
       group.forEach(bucket -> give(List.of(bucket)));
       return;
     }
-    if (best.priceOf(load) > 1 && !outsiders.isEmpty()) {
-      Taker other = cheapest(outsiders, load);
+    // A mate can make way for a hot bucket. From another cell the planner would fetch it back.
+    boolean hot = wide.test(group.getFirst()) && load > Packing.HOT * best.weight.capacity();
+    List<Taker> away = outsiders.stream().filter(taker -> !hot || taker.weight == cold).toList();
+    if (best.priceOf(load) > 1 && !away.isEmpty()) {
+      Taker other = cheapest(away, load);
       best = other.fullnessWith(load) < best.fullnessWith(load) ? other : best;
     }
     best.given += load;

@@ -66,7 +66,7 @@ final class Observations {
     boolean reported;
     long reportedMs;
     long unsettledUntilMs;
-    long orderedMs = Long.MIN_VALUE / 2;
+    long handoffMs = Long.MIN_VALUE / 2;
     long startedMs = Long.MIN_VALUE / 2;
     long neededMs;
     int fullReports;
@@ -166,6 +166,7 @@ final class Observations {
           table.grownMs = nowMs;
         } else if (!bucket.owner.equals(node.member.id())) {
           bucket.arrivedMs = nowMs;
+          node.handoffMs = nowMs;
         } else if (nowMs - bucket.arrivedMs > LoadMeter.CATCH_UP_MS && report.unsettledMs() == 0) {
           bucket.load += weight * (part.loads().get(i) - bucket.load);
         }
@@ -201,7 +202,7 @@ final class Observations {
     }
     for (Node node : nodes.values()) {
       if (involved.contains(node.member.url())) {
-        node.orderedMs = nowMs;
+        node.handoffMs = nowMs;
         node.startedMs = node.latestLoad == 0 ? nowMs : node.startedMs;
         node.unsettledUntilMs = Math.max(node.unsettledUntilMs, nowMs + LATE_MS);
       }
@@ -300,7 +301,7 @@ final class Observations {
         Math.max(0, busy * capacity - node.load),
         node.full(),
         reports(node, nowMs) && nowMs >= node.unsettledUntilMs,
-        nowMs - node.orderedMs < Timeouts.HANDOFF_MS,
+        nowMs - node.handoffMs < Timeouts.HANDOFF_MS,
         node.rush,
         unproven,
         node.trend,

@@ -53,7 +53,7 @@ record Survey(
    * @param overhead its work that belongs to no bucket, such as forwarding and commits
    * @param full whether it has been out of CPU for seconds, so that it may be offered far more
    * @param settled whether it reports, and no handoff has lately distorted its figures
-   * @param resting whether it has lately been ordered to give or take buckets
+   * @param resting whether it has lately got buckets, or been ordered to give or take some
    * @param rush whether it has lately waited for the store, and may be taking the backlog
    * @param unproven whether it has just been given its first load, and may turn out to take more
    * @param trend its cell's latest load, as a multiple of the average

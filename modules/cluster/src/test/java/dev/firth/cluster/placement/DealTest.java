@@ -125,6 +125,37 @@ class DealTest {
   }
 
   @Test
+  void aHotBucketStaysInItsCellThoughAnotherHasMoreRoom() {
+    Model model = new Model(0, 24);
+    TableRef table = model.table(64, 1, n -> n == 0 ? 0.5 : 0.1);
+    model.table(64, 1);
+    model.weigh();
+    List<String> cell = model.ownersOf(table);
+    BucketLoad.Key hot = new BucketLoad.Key(table, 0);
+
+    model.kill(model.owners.get(hot));
+
+    assertThat(model.owners.get(hot)).isIn(cell);
+  }
+
+  @Test
+  void aHotBucketThatIsFetchedBackGetsRoomInTheSameBatch() {
+    Model model = new Model(0, 24);
+    TableRef table = model.table(64, 1, n -> n == 0 ? 0.55 : 0.08);
+    TableRef other = model.table(64, 1, _ -> 0.09);
+    model.settle();
+    BucketLoad.Key hot = new BucketLoad.Key(table, 0);
+    String home = model.owners.get(hot);
+    model.owners.put(hot, model.ownersOf(other).getFirst());
+    IntStream.range(1, 6).forEach(n -> model.owners.put(new BucketLoad.Key(table, n), home));
+
+    model.round();
+
+    assertThat(model.plan.cellOf(model.owners.get(hot))).isEqualTo(model.plan.cellOf(table.uuid()));
+    assertThat(model.fullest()).isLessThan(0.75);
+  }
+
+  @Test
   void theBucketsOfACellThatHasDiedOutAreSharedByOthers() {
     Model model = new Model(0, 24);
     TableRef table = model.table(64, 3);

@@ -58,6 +58,17 @@ class ReliefTest {
     assertThat(moves()).isEmpty();
   }
 
+  @Test
+  void itRestsAfterATakeoverToo() {
+    reportFor(20_000);
+    Report.Part part = new Report.Part(TABLE, 61, 1, true, List.of(0), List.of(BUCKET_LOAD));
+    Member former = Model.member("gone");
+    seen.add(new Report(former, "", Usage.NONE, false, false, 0, List.of(part)), nowMs);
+    reportFor(6_000);
+
+    assertThat(moves()).isEmpty();
+  }
+
   private List<Packing.Move> moves() {
     return Packing.moves(plan, plan, seen.survey(plan, members, nowMs).orElseThrow());
   }
