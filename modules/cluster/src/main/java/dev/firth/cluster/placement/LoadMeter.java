@@ -64,7 +64,8 @@ final class LoadMeter {
   Report report(String plan, boolean leaving) {
     long nowMs = context.loop().nowMs();
     long unsettledMs = leaving ? CATCH_UP_MS : Math.max(0, handedMs + CATCH_UP_MS - nowMs);
-    boolean full = Arrays.stream(recent).sum() > Usage.FULL * recent.length;
+    boolean full = Arrays.stream(recent).sum() > Usage.FULL * recent.length
+        && (!Boolean.getBoolean("trial.held") || nowMs - ingest.heldBackMs() < FULL_SAMPLES * SAMPLE_MS);
     return new Report(
         context.self(),
         plan,
