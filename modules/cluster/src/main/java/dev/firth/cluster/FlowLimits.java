@@ -34,13 +34,13 @@ public final class FlowLimits {
   public static final long DEBT_MS = 4_000;
 
   /** What a node may owe on top of that, so that an idle one takes a burst and a busy one grows. */
-  public static final long BURST_COST = Long.getLong("trial.burst", 64) << 20;
+  public static final long BURST_COST = 64 << 20;
 
   /** The same for commits: what a slow core makes in about a tick. */
   public static final int BURST_COMMITS = 256;
 
   /** Writes that take longer than this to be logged are queueing: three slow puts. */
-  public static final long LOG_MS = Long.getLong("trial.logMs", 3 * Timing.TRIP_MS);
+  public static final long LOG_MS = 3 * Timing.TRIP_MS;
 
   /** Commits that take longer than this are queueing. */
   public static final long COMMIT_MS = 1_250;

@@ -7,8 +7,8 @@ import dev.firth.wire.TableRef;
  * a table's writers share a few coordinators, and more only if their writes are large.
  */
 public final class Coordinators {
-  private static final int FOR_SMALL_WRITES = Integer.getInteger("trial.small", 4);
-  private static final int FOR_LARGE_WRITES = Integer.getInteger("trial.large", 16);
+  private static final int FOR_SMALL_WRITES = 4;
+  private static final int FOR_LARGE_WRITES = 16;
   private static final int LARGE_WRITE_BYTES = 128 << 10;
 
   private Coordinators() {}

@@ -301,12 +301,6 @@ public final class Ingest {
         && !backlog().readsLate();
   }
 
-  private long heldBackMs = Long.MIN_VALUE / 2;
-
-  public long heldBackMs() {
-    return heldBackMs;
-  }
-
   private boolean mayAdopt(KnownTable known, int number, long epoch) {
     return !adopted(known.ref(), number, epoch)
         && !draining
@@ -330,23 +324,6 @@ public final class Ingest {
     backlog().setBusy(cpu);
     double full = admission.takeFullShare();
     busy = Math.max(cpu, full);
-    if (Boolean.getBoolean("trial.log")) {
-      LOG.info("TRIALN cpu={} full={} load={} {}", (int) (cpu * 100), (int) (full * 100), lastLoad >> 20, backlog().describe());
-      for (OwnedTable t : tables()) {
-        long sum = t.buckets().stream().mapToLong(OwnedBucket::bytesPerSecond).sum();
-        if (sum > 1_500_000) {
-          LOG.info("TRIALT {} buckets={} mb={} max={} asks={} spreadAsks={} oldestSpread={} {}", t.known(), t.buckets().size(), sum >> 20,
-              t.buckets().stream().mapToLong(OwnedBucket::bytesPerSecond).max().orElse(0) >> 20,
-              t.buckets().stream().mapToInt(b -> b.asks.waiters.size()).sum(),
-              t.buckets().stream().mapToInt(b -> b.spreadAsks.waiters.size()).sum(),
-              t.buckets().stream().filter(b -> !b.spreadAsks.isEmpty()).mapToLong(b -> nowMs - b.spreadAsks.waiters.first().madeMs).max().orElse(0),
-              t.coordination());
-        }
-      }
-    }
-    if (full > 0.5 || backlog().readsLate()) {
-      heldBackMs = nowMs;
-    }
     if (full > 0.5) {
       upkeepFromMs = nowMs + Timeouts.HANDOFF_MS;
       LOG.info("Senders wait for this node: {}", backlog().describe());

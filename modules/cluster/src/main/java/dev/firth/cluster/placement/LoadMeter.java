@@ -64,8 +64,7 @@ final class LoadMeter {
   Report report(String plan, boolean leaving) {
     long nowMs = context.loop().nowMs();
     long unsettledMs = leaving ? CATCH_UP_MS : Math.max(0, handedMs + CATCH_UP_MS - nowMs);
-    boolean full = Arrays.stream(recent).sum() > Usage.FULL * recent.length
-        && (!Boolean.getBoolean("trial.held") || nowMs - ingest.heldBackMs() < FULL_SAMPLES * SAMPLE_MS);
+    boolean full = Arrays.stream(recent).sum() > Usage.FULL * recent.length;
     return new Report(
         context.self(),
         plan,

@@ -173,14 +173,7 @@ final class Planner {
         .thenAccept(
             outcome -> {
               // A table may have been admitted meanwhile.
-              if (plan.equals(last) && !context.life().over()
-                  && java.lang.management.ManagementFactory.getRuntimeMXBean().getUptime() < Long.getLong("trial.stillS", 99999) * 1000) {
-                if (!outcome.moves().isEmpty() && Boolean.getBoolean("trial.log")) {
-                  Map<String, Double> loads = survey.loads();
-                  java.util.function.Function<String, String> f = u -> u.replace("http://", "").replace(":8500", "") + "(" + (int) (100 * loads.get(u) / survey.nodes().get(u).capacity()) + (survey.nodes().get(u).full() ? "F" : "") + ")";
-                  LOG.info("TRIALM n={} resized={} {}", outcome.moves().size(), !outcome.plan().cells().equals(last.cells()),
-                      outcome.moves().stream().collect(groupingBy(m -> f.apply(m.from()), TreeMap::new, groupingBy(m -> f.apply(m.to()), TreeMap::new, java.util.stream.Collectors.counting()))));
-                }
+              if (plan.equals(last) && !context.life().over()) {
                 publish(weighed(outcome.plan(), survey));
                 order(outcome.moves());
               }
