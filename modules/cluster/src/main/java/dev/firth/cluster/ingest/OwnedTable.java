@@ -344,6 +344,9 @@ public final class OwnedTable implements KnownTable.Owner {
     if (!share.spread()) {
       return first.withAdvice(crowded, false, lingerMs);
     }
+    if (bucket != null) {
+      bucket.coordinated(share, parts.size());
+    }
     boolean duplicate = parts.stream().allMatch(Answer.Ack::duplicate);
     return new Answer.Ack(
         share.bucket(),
