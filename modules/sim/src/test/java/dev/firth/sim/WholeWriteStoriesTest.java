@@ -73,6 +73,27 @@ final class WholeWriteStoriesTest {
     return Step.of(request) == Step.SEGMENT && SegmentView.notes(request.body(), "begin");
   }
 
+  /** Heirs and the planner go by that load, and the work moves with the bucket. */
+  @Test
+  void coordinatingCountsInABucketsLoad() {
+    Writer writer = acrossThreeOwners(1);
+    Story story = writer.story;
+
+    for (int write = 0; write < 200; write++) {
+      WholeWrite.post(writer.streams, "whole:" + write);
+      story.world.run(100);
+    }
+
+    List<Long> loads =
+        IntStream.range(0, 6)
+            .mapToObj(story::incarnation)
+            .distinct()
+            .map(owner -> story.record(owner).progress().load())
+            .toList();
+    assertThat(loads.subList(1, 3)).allMatch(load -> 2 * load < loads.getFirst());
+    writer.end();
+  }
+
   @Test
   void aVersionHoldsAllOfAWriteOrNone() {
     Writer writer = acrossThreeOwners(1);
