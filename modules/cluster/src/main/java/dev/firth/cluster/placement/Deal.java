@@ -131,7 +131,8 @@ final class Deal {
     }
     // A mate can make way for a hot bucket. From another cell the planner would fetch it back.
     boolean hot = wide.test(group.getFirst()) && load > Packing.HOT * best.weight.capacity();
-    List<Taker> away = outsiders.stream().filter(taker -> !hot || taker.weight == cold).toList();
+    List<Taker> away =
+        outsiders.stream().filter(taker -> !hot || !weights.containsKey(taker.node.url())).toList();
     if (best.priceOf(load) > 1 && !away.isEmpty()) {
       Taker other = cheapest(away, load);
       best = other.fullnessWith(load) < best.fullnessWith(load) ? other : best;

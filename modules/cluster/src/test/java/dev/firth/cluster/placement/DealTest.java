@@ -139,7 +139,7 @@ class DealTest {
   }
 
   @Test
-  void aHotBucketThatIsFetchedBackGetsRoomInTheSameBatch() {
+  void aHotBucketIsFetchedBackOnlyAfterARestAndGetsRoomInTheSameBatch() {
     Model model = new Model(0, 24);
     TableRef table = model.table(64, 1, n -> n == 0 ? 0.55 : 0.08);
     TableRef other = model.table(64, 1, _ -> 0.09);
@@ -149,6 +149,9 @@ class DealTest {
     model.owners.put(hot, model.ownersOf(other).getFirst());
     IntStream.range(1, 6).forEach(n -> model.owners.put(new BucketLoad.Key(table, n), home));
 
+    model.resting = true;
+    assertThat(model.round()).isZero();
+    model.resting = false;
     model.round();
 
     assertThat(model.plan.cellOf(model.owners.get(hot))).isEqualTo(model.plan.cellOf(table.uuid()));

@@ -34,6 +34,9 @@ final class Model {
   /** Whether nothing has changed for minutes. */
   boolean longAgo;
 
+  /** Whether every node has just had a handoff. */
+  boolean resting;
+
   /** By what part each figure of a survey may be wrong. */
   double noise;
 
@@ -169,7 +172,7 @@ final class Model {
           nodes.put(
               url,
               new Survey.Node(
-                  url, blurred(speed), 0, fullness > 0.9, settled, false, false, false, 1, idle));
+                  url, blurred(speed), 0, fullness > 0.9, settled, resting, false, false, 1, idle));
         });
     List<Survey.Table> seen = new ArrayList<>();
     for (Plan.Outline table : tables.values()) {
