@@ -54,6 +54,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 
 ## Failure detection and takeover
 
+- [A node that had been taken over kept its clients through a cut](kept-clients-after-its-takeover.md)
 - [Writes kept going to a process that had been replaced at its address](links-to-a-replaced-process.md)
 - [A bucket that came back to a dead node stopped its table](bucket-came-back-to-a-dead-node.md)
 - [A quiet table that moved twice stopped committing](quiet-table-stalled-after-two-moves.md)

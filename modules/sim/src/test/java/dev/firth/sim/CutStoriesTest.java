@@ -20,7 +20,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cuts that leave every node alive, and its heartbeats landing. */
 @Tag("slow")
@@ -238,9 +237,6 @@ class CutStoriesTest {
 
   /** A client stays with a node that answers its pings. */
   @Test
-  @ExpectedToFail(
-      value = "It takes its record to be out of its heirs' reach too, for any time",
-      withExceptions = AssertionError.class)
   void aNodeThatHasLostItsRecordItsLogAndItsPeersSendsClientsAway() {
     Story story = new Story(0, 1);
     Stream stream = story.stream(0);
