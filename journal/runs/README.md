@@ -26,6 +26,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 
 ## Placement and scale
 
+- [`fleet-night` on 70 machines, for release 0.6.0](final-runs-on-70-machines.md)
 - [400,000 robots, 3,000 tables and 1,000 nodes, simulated](next-fleet-simulated.md)
 - [Where the time of the main job goes](where-the-time-goes.md)
 - [Cells, silent links and clients' connections, tried on real processes](cells-links-and-connections.md)
