@@ -125,6 +125,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 
 ## Tests and benchmarks
 
+- [Every safeguard removed, and fresh seeds, before 0.6](safeguards-and-fresh-seeds-before-0.6.md): four removals had gone unnoticed, and one seed is open
 - [A review of the fault tests that changed with three committers and moves with tails](review-of-changed-fault-tests.md)
 - [A review of the tests that changed before 0.6](review-of-changed-tests-before-0.6.md)
 - [A namespace that "did not exist" just after it was made](a-namespace-that-did-not-exist.md)
