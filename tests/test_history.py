@@ -67,8 +67,10 @@ def test_engines_read_and_expire_thinned_history(
         place = json.loads(offsets.read_text().splitlines()[-1])["snapshot_id"]
         loaded.refresh().manage_snapshots().create_tag(place, "stopped").commit()
         write(4)
+        # About every tenth write brings a compaction, which is joined only if it comes late in a
+        # run of four versions, and is not the first version of a ten-minute slot.
         while not joined():
-            assert len(written) < 30, "no compaction was joined"
+            assert len(written) < 70, "no compaction was joined"
             write(1)
 
         assert stream("stopped") == written

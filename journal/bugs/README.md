@@ -695,3 +695,4 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [Tests read objects torn](tests-read-torn-objects.md)
 - [The test of a full spool failed now and then](full-spool-test-bounds.md)
 - [Tests that had been loosened, or could not fail](seeds-skipped-the-check-of-revisions.md)
+- [A test of thinned history failed at 13:00:00](history-test-met-a-slot.md)

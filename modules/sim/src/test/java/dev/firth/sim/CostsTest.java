@@ -39,11 +39,11 @@ class CostsTest {
     assertThat(report.broken()).as(report.figures()).isEmpty();
   }
 
-  /** Its rows come close to the 10 s, which a slow head may break. */
-  @Test
-  void writesGetRoundSlowKeysThatLieOnEveryProcessOfTheStore() {
-    Scenario.Report report = Scenario.SLOW_KEYS.run(0, null, null);
-    assertThat(report.broken()).as(report.figures()).allMatch(limit -> limit.startsWith("P1"));
+  @ParameterizedTest
+  @EnumSource(names = {"SLOW_KEYS", "SLOW_KEYS_HIDDEN"})
+  void writesGetRoundSlowKeysThatLieOnEveryProcessOfTheStore(Scenario scenario) {
+    Scenario.Report report = scenario.run(0, null, null);
+    assertThat(report.broken()).as(report.figures()).isEmpty();
     assertThat(report.figures()).as("a median under 1 s").contains("wait for an ack p50 0.");
   }
 

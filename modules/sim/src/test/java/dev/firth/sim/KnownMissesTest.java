@@ -44,6 +44,27 @@ final class KnownMissesTest {
     KnownMiss.assertNoneIn(SEEDS, KnownMissesTest::missesInAStorm);
   }
 
+  /** It is one seed in thousands, so a change of the protocol may call for another. */
+  @Test
+  @ExpectedToFail(
+      value = "After a storm, tiny write buffers stay full, and the write keeps being turned away",
+      withExceptions = KnownMiss.class)
+  void aPostedWriteOfSeveralKeysIsTakenInTimeBesideABacklog() {
+    KnownMiss.assertNoneIn(1, _ -> missesThe15Seconds(-7_399_917));
+  }
+
+  private static boolean missesThe15Seconds(long seed) {
+    try {
+      Seeds.withProducers(seed);
+      return false;
+    } catch (AssertionError broken) {
+      if (String.valueOf(broken.getMessage()).startsWith("P6 15 s")) {
+        return true;
+      }
+      throw broken;
+    }
+  }
+
   @Test
   @ExpectedToFail(
       value = "Each busy table needs its own puts for every version",

@@ -154,6 +154,10 @@ final class Trial {
     rig.faults().hold(request -> keys.test(request.key()), ms);
   }
 
+  void hideStoreLayout() {
+    datacenter.store().hideLayout();
+  }
+
   void slowStore(Predicate<String> keys, long leastMs, long mostMs, long ms) {
     say("a part of the store is slow for " + ms + " ms");
     rig.faults().delay(request -> keys.test(request.key()), leastMs, mostMs, ms);
