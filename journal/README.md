@@ -96,6 +96,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [The puts of a large cluster](decisions/puts-of-a-large-cluster.md). *Continued in [gathering](decisions/group-commit.md).*
 - [Cells, and one planner](decisions/cells-and-one-planner.md)
 - [Heirs deal a dead node's buckets, and ask nobody](decisions/dealing-without-a-survey.md)
+- [A hot bucket's heir makes way during the takeover](decisions/making-way-for-a-hot-bucket.md)
 - [The planner under pressure](decisions/planner-under-pressure.md): sudden loads, half of the nodes leaving, and 70 machines
 
 ## Commits, versions and clocks
