@@ -25,6 +25,8 @@ In three runs the planner moved the hot bucket again, about 5 s into its backlog
 
 I also had the planner relieve the node that a stray is fetched to. Its test passed without that, since the cell is evened out in the same batch, so I took it out again.
 
+A reviewer found one more fault by reading. A node forgot a notice after 15 s, while the takeover of a damaged table is tried until it is repaired. It would have passed buckets on again and again. It now makes way once for each bucket and former owner.
+
 ## What it gained
 
 The longest wait of the hot table's gateways after its hottest owner is paused, on 70 machines. Each figure is one run, on hosts that vary.

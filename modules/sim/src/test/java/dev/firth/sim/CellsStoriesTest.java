@@ -3,9 +3,14 @@ package dev.firth.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.cluster.FlowLimits;
+import dev.firth.cluster.Member;
 import dev.firth.cluster.directory.BucketRecord;
 import dev.firth.cluster.directory.BucketRecords;
 import dev.firth.cluster.membership.Rendezvous;
+import dev.firth.cluster.placement.BucketLoad;
+import dev.firth.cluster.placement.Displacement;
+import dev.firth.cluster.placement.Placement;
 import dev.firth.runtime.Json;
 import dev.firth.sim.faults.Faults;
 import dev.firth.sim.load.Admin;
@@ -78,6 +83,32 @@ final class CellsStoriesTest {
     String heir = after.get(hot);
     assertThat(before).contains(heir);
     assertThat(Collections.frequency(after, heir)).isEqualTo(1);
+    finish();
+  }
+
+  /** The takeover of a damaged table is tried until that is repaired. */
+  @Test
+  void aNodeMakesWayOnceHoweverOftenATakeoverIsTried() {
+    start(1, 4);
+    evenLoad = true;
+    StreamTable table = write("first", BUCKETS);
+    world.run(10_000);
+    Placement heir = rig.running().getFirst().node().placement();
+    List<Member> mates = heir.cellMates();
+    BucketLoad.Key key = new BucketLoad.Key(table.ref(), 0);
+    Member taker = mates.getLast();
+    long load = 5 * FlowLimits.SHARE_COST;
+    Displacement notice =
+        new Displacement(mates.getFirst(), taker, new BucketLoad(key, BUCKETS, load));
+
+    heir.announce(notice);
+    world.run(20_000);
+    List<String> afterFirst = ownerList(table);
+    heir.announce(notice);
+    world.run(5_000);
+
+    assertThat(Collections.frequency(afterFirst, taker.name())).isBetween(2, BUCKETS / 4 - 1);
+    assertThat(ownerList(table)).isEqualTo(afterFirst);
     finish();
   }
 
