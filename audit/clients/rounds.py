@@ -39,7 +39,10 @@ class Rounds:
         members = [self._context.spawn(self._be_member, protocol) for protocol in PROTOCOLS]
         self._play_round()
         while self._context.writing():
-            self._admin.drop(purge=self._draw.random() < 0.5)
+            purge = self._draw.random() < 0.5
+            if not purge:  # Such a drop is refused during an erasure.
+                self._call("DELETE", "erasures/e")
+            self._admin.drop(purge)
             self._admin.create()
             self._play_round()
         self._done.set()
