@@ -105,6 +105,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [The fleet with gateways, on 70 small machines](gateways-on-separate-machines.md)
 - [The reproductions of earlier bugs, run before release 0.4](reproductions-before-0.4.md)
 - [A newcomer's trial of the manual of 0.4](newcomer-trial-of-0.4.md)
+- [The last check of 0.6](last-check-of-0.6.md)
 - [An independent check of 0.4 under faults](independent-check-of-0.4.md)
 - [A review of the last changes before 0.4.0](review-before-0.4.md)
 - [What the fixes after 0.4.0 cost](cost-of-0.5.md)
