@@ -64,3 +64,67 @@ Kafka 4.4, Flink 2.1 and Iceberg 1.12 ran on JDK 17, with unbucketed tables of f
 - The alternative's compilers took 0.2 to 0.35 of its cores, and Firth's 0.02 to 0.14. Both are counted.
 - TLS to clients and peers cost 19 to 29% more CPU. The store had none.
 - `two-tables` made 58 puts and 52 to 54 gets a second, and the alternative 18 and 7.
+
+## Small writes, imports, commands and clients, at d197841a
+
+0.5.0 and the new build took three turns. In each, `small-events` ran on vCPUs 0 to 19, while three groups of four vCPUs ran the scripts below, once each in place of their usual three times. The host's wait was 3.9 s in the first turn of 0.5.0, and 0.3 to 0.6 s in the others. All six runs of `small-events` took 125,000 writes a second, kept every promise, and count.
+
+| | 0.5.0 | New | Baseline, in the turns of 0.5.0; of the new build |
+|---|---|---|---|
+| `small-events`: node cores | 4.66, 4.57, 4.64 | 4.10, 4.11, 4.03 | |
+| Its ack p99, s | 0.32, 0.32, 0.32 | 0.31, 0.31, 0.31 | |
+| Its longest wait, s | 1.99, 2.07, 2.08 | 0.40, 0.46, 0.42 | |
+| Its puts; gets a second | 183, 184, 184; 460, 470, 471 | 174, 172, 174; 247, 238, 262 | |
+| `measure.imports csv`, MB per CPU second | 125, 134, 127 | 137, 137, 144 | 117, 124, 120; 128, 133, 136 |
+| `measure.commands write-parquet telemetry 1000000 2`, CPU s | 5.05, 4.41, 4.81 | 4.91, 4.56, 4.56 | 1.23, 1.13, 1.18; 1.12, 1.06, 1.25 |
+| `write-csv telemetry 1000000 2` | 4.77, 4.64, 5.01 | 6.01, 5.07, 5.00 | 1.70, 1.86, 1.50; 1.80, 1.54, 1.95 |
+| `import-partitioned telemetry 1000000 3` | 8.02, 7.61, 8.13 | 7.19, 6.96, 6.84 | 3.43, 3.58, 4.21; 3.67, 3.38, 3.26 |
+| `scan-json telemetry 1000000 3` | 11.90, 12.06, 11.97 | 10.02, 10.11, 10.96 | 4.02, 4.13, 3.68; 3.75, 3.66, 3.56 |
+| `measure.clients`, 20 rows of 200 bytes: Python's dicts, µs | 512, 485, 524 | 234, 218, 220 | |
+| Python's Arrow batches | 238, 228, 242 | 98, 101, 94 | |
+| Java's maps | 28, 29, 29 | 26, 28, 29 | |
+| Java's encoded rows | 7, 8, 7 | 7, 8, 6 | |
+
+- **The Python client's gap to Java is more than halved,** from 18 times to 8. No command's gap is.
+- **The gain in importing CSV is probably none.** pyarrow, which did not change, was also 11% faster in the new build's turns, whose neighbours took less CPU.
+- `firth write` of CSV may be a little slower than it was. Small Flight writes and Kafka's fetch were not timed.
+
+## `fleet`, at 22f65666
+
+A turn of the new build was one run with `--quick-store` and one on the default store, which is as slow as S3. **The host was crowded,** and runs 1, 2, 3, 5 and 7 probably measure that. The host's wait cannot be split between the two runs of a turn.
+
+| Run | Build, store | Host's wait | Promises | Counts | MB/s | Node cores | MB/s per core | Ack: median, p99, longest | Longest to be visible | Shed or given up | Cores: clients, store, machine | Puts, gets a second |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0.5.0 | 2,777 s | **P1, P6 broke** | **No** | 211 | 6.07 | 34.7 | 27.0, 50.1, **55.9 s** | **60.7 s** | 4,641,209 | 7.3, 1.8, 26.6 | 726, 814 |
+| 2 | New, quick | 1,595 s | **P6 broke** | **No** | 661 | 6.52 | 101.3 | 14.5, 29.6, **44.4 s** | 7.60 s | 1,597,090 | 9.2, 2.4, 28.4 | 746, 550 |
+| 3 | New, default | With run 2 | **P6 broke** | **No** | 1,232 | 12.65 | 97.4 | 1.69, 24.7, **41.0 s** | 7.47 s | 19,027 | 13.3, 3.3, 29.5 | 866, 658 |
+| 4 | 0.5.0 | 0.8 s | Held | Yes | 1,501 | 11.79 | 127.3 | 0.26, 0.68, 1.36 s | 4.99 s | 0 | 9.9, 3.4, 25.3 | 798, 2,011 |
+| 5 | New, quick | 179 s | Held | **No** | 1,557 | 13.96 | 111.6 | 0.86, 5.20, 9.90 s | 5.46 s | 0 | 11.4, 3.9, 29.5 | 903, 762 |
+| 6 | New, default | With run 5 | Held | Yes | 1,465 | 13.85 | 105.8 | 0.56, 1.28, 2.37 s | 4.82 s | 0 | 9.5, 3.7, 27.4 | 910, 855 |
+| 7 | 0.5.0 | 132 s | **P6 broke** | **No** | 1,199 | 11.72 | 102.3 | 5.41, 13.9, **22.3 s** | 5.79 s | 23,919 | 15.8, 3.5, 31.3 | 790, 2,009 |
+| 8 | New, quick | 1.5 s | Held | Yes | 1,499 | 11.67 | 128.5 | 0.26, 0.71, 1.35 s | 4.73 s | 0 | 9.1, 2.9, 24.0 | 875, 753 |
+| 9 | New, default | With run 8 | Held | Yes | 1,497 | 13.67 | 109.5 | 0.50, 0.86, 1.34 s | 4.80 s | 0 | 9.7, 3.3, 26.9 | 916, 856 |
+
+The longest waits are those of the timed part. With writes that were due in the warm-up, they were 77 s in run 1, 48 s in run 2 and 11 s in run 5, which took more than 1,500 MB/s as it caught up.
+
+- **Only runs 4 and 8 can be compared, and they are level:** 127 against 129 MB/s per core, where the goal was 1.3 times. At list prices their requests cost $12,400 and $12,100 a month, where the goal was a quarter less.
+- **On the default store, two runs of three kept every promise.** The other followed the most starved run of the new build, and was 6 s behind when the timing began.
+- **The default store costs two more cores** (run 9 against run 8), and doubles the median ack. The `background` threads take 1.7 to 1.8 cores there, against 0.5 to 0.75. The cause was not traced.
+
+## `fleet-gateways` and `fleet-kill`, on the final code
+
+The two workloads took turns, at 22f65666 and cf9f45c2, whose nodes and clients are the same. There was no time for 0.5.0 beside them. Only the 15 s broke.
+
+| Run | Workload | Host's wait | Tables that broke P6 | Counts | MB/s | Node cores | MB/s per core | Ack: median, p99, longest | Longest refusal | Longest to be visible | Shed or given up | Cores: clients, store, machine |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `fleet-gateways` | 25.1 s | **9** | **No** | 1,137 | 14.29 | 79.6 | 1.62, 17.6, **42.2 s** | **15.3 s** | 6.54 s | 258,388 | 10.6, 2.9, 28.1 |
+| 2 | `fleet-kill` | 13.8 s | **7** | **No** | 1,336 | 13.07 | 102.2 | 1.79, 8.77, **20.1 s** | 11.2 s | 8.28 s | 0 | 12.3, 3.3, 29.1 |
+| 3 | `fleet-gateways` | 8.2 s | **12** | **No** | 967 | 14.34 | 67.4 | 2.16, 22.4, **40.3 s** | 13.8 s | 7.11 s | 430,614 | 11.1, 2.8, 28.5 |
+| 4 | `fleet-kill` | 6.9 s | 0 | Yes | 1,488 | 13.66 | 108.9 | 0.55, 4.60, 10.6 s | 6.84 s | 6.34 s | 0 | 10.7, 3.5, 28.1 |
+| 5 | `fleet-gateways` | 22.9 s | **12** | **No** | 1,014 | 14.09 | 72.0 | 1.93, 26.9, **46.4 s** | **16.5 s** | 6.63 s | 405,291 | 11.1, 2.7, 28.3 |
+| 6 | `fleet-kill` | 3.7 s | 0 | Yes | 1,480 | 13.43 | 110.2 | 0.65, 6.14, 13.3 s | 6.48 s | 6.73 s | 0 | 10.9, 3.5, 28.1 |
+
+- **`fleet-gateways` is much worse than in [its last run](fleet-after-stray-dials.md),** which took 1,317 MB/s at 88 for each core, shed nothing and waited 26 s; 0.5.0 then took 1,305. This VM was slower: bench's clients took 11 cores for less work, against 9. But **a regression is not ruled out,** and only runs in turn can tell.
+- It was 7 to 8 s behind when the timing began, and fell to 700 MB/s or less. In each run 230 to 310 buckets moved within 4 s, between seconds 28 and 32, with no fault. Run 3's logs have five takeovers from a node that gave up or was frozen by another heir. The most frequent line, 53 to 75 times, turned writes away because too many waited for their owners. With the warm-up's writes, run 5's longest wait was 48.9 s.
+- The page's allowance for gateways, 60% more CPU, is from these 72 MB/s per core against about 115 for `fleet`. It was 40%, from smaller loads that were not overloaded.
+- **`fleet-kill` again held two times of three,** with longer waits than at e8e0d285, on a busier host.
