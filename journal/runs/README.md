@@ -91,6 +91,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [The caveats and contradictions of 0.2.0's manual, and what became of each](caveats-of-0.2.md)
 - [Trials of known faults that nobody had run again](known-faults-tried.md)
 - [The reproductions of 0.2.0's bugs, run again](rerun-of-the-reproductions.md)
+- [The reproductions of missed time limits, before 0.6.0](time-limits-before-0.6.md)
 - [The reproductions of known faults, and upgrades from real releases](reproductions-before-0.6.md)
 - [The reproductions of earlier releases' bugs, before 0.5.0](reproductions-before-0.5.md)
 - [Known issues that had no test](tests-for-untested-known-issues.md)
