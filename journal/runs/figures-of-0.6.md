@@ -128,3 +128,7 @@ The two workloads took turns, at 22f65666 and cf9f45c2, whose nodes and clients 
 - It was 7 to 8 s behind when the timing began, and fell to 700 MB/s or less. In each run 230 to 310 buckets moved within 4 s, between seconds 28 and 32, with no fault. Run 3's logs have five takeovers from a node that gave up or was frozen by another heir. The most frequent line, 53 to 75 times, turned writes away because too many waited for their owners. With the warm-up's writes, run 5's longest wait was 48.9 s.
 - The page's allowance for gateways, 60% more CPU, is from these 72 MB/s per core against about 115 for `fleet`. It was 40%, from smaller loads that were not overloaded.
 - **`fleet-kill` again held two times of three,** with longer waits than at e8e0d285, on a busier host.
+
+## Did the last changes to placement slow `fleet-gateways`?
+
+It does not seem so. On another machine of the same kind, e8e0d285 and 1a66b8be took turns with `--quick-store`. The earlier build took 1,519 and 1,263 MB/s, and the later 1,483 and 1,505. So the machine matters more than the build. These runs were stopped as their load ended, and say nothing of waits or promises. An earlier try at this comparison gave no figures: its first run was killed at a time limit, and the other five found too little disk.
