@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
  * The cluster's feature level, as far as this process knows. It lets two releases run together.
  *
  * <ol>
- *   <li>A release runs at its highest level or the one before. It writes, and calls its peers, at
- *       the cluster's.
+ *   <li>A release runs at any level from the lowest to its own highest. It writes, and calls its
+ *       peers, at the cluster's.
  *   <li>The level is the roster's format. A node joins only by a swap of a roster that it can read,
  *       and states its highest level there.
  *   <li>The level rises only by a swap of a roster whose members can all follow.
@@ -55,7 +55,7 @@ public final class Level {
 
   /** The highest level that this code can run at. */
   public static int ofThisRelease() {
-    return 7;
+    return 8;
   }
 
   /** Once true, it stays so. */

@@ -285,9 +285,12 @@ public final class BucketRecords {
                     : CompletableFuture.completedFuture(now));
   }
 
-  /** A release without live tails would take their writers for sealed, so it must refuse these. */
+  /**
+   * A release without live tails would take their writers for sealed, so it must refuse these. From
+   * then on a record has the cluster's level, so that no earlier release can take a bucket.
+   */
   private int format() {
-    return context.level().allows(Feature.LIVE_TAILS) ? Feature.LIVE_TAILS.level() : Records.FORMAT;
+    return context.level().allows(Feature.LIVE_TAILS) ? context.level().current() : Records.FORMAT;
   }
 
   private Read parse(TableRef table, int bucket, Optional<Blob> found, long floor) {
