@@ -7,13 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.tables.TableFiles.LiveFile;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What Iceberg's own library makes of history that has been thinned. */
 final class HistoryTest extends HistoryFixture {
@@ -61,6 +66,35 @@ final class HistoryTest extends HistoryFixture {
           .containsExactlyInAnyOrderElementsOf(uris(files(read.newScan())));
       Reachable.checkNothingElseIsLeft(cluster);
     }
+  }
+
+  /** Followers, and reads of appends, find no row that a root has taken in. */
+  @ParameterizedTest
+  @CsvSource({"60000, 2000", "900000, 20000", "10800000, 240000"})
+  void noRootTakesInAVersionThatIsWithinTheAgeLimit(long limitMs, long everyMs) {
+    String limit = "history.expire.max-snapshot-age-ms";
+    table = cluster.create(1, "firth.recent-snapshots", "4", limit, Long.toString(limitMs));
+    Map<Long, Long> madeMs = new HashMap<>();
+    long roots = 0;
+    for (int round = 1; round <= 3 * limitMs / everyMs; round++) {
+      stream(1);
+      if (round % 7 == 0) {
+        UpkeepTest.compact(cluster, table, UpkeepTest.live(cluster));
+      }
+      madeMs.put(appended.lastKey(), cluster.loop.wallMs() - 2_000);
+      BaseTable read = cluster.read();
+      Snapshot oldest = SnapshotUtil.oldestAncestor(read);
+      if (oldest.summary().containsKey("firth.synthetic")) {
+        roots++;
+        assertThat(cluster.loop.wallMs() - madeMs.get(appended.floorKey(oldest.sequenceNumber())))
+            .as("the age of the root's last append")
+            .isBetween(limitMs, 2 * limitMs + 600_000);
+      }
+      cluster.loop.advance(everyMs - 2_000);
+    }
+
+    assertThat(roots).isPositive();
+    Reachable.checkNothingIsMissing(cluster);
   }
 
   @Test

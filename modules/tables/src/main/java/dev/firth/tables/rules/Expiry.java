@@ -172,6 +172,13 @@ public final class Expiry {
         lasting.add(snap.id());
       }
     }
+    // A run that has been joined stays until its last version is too old, or a root would take its
+    // rows from followers. The version before it goes sooner, and then no longer holds it.
+    metadata.snapshots().stream()
+        .filter(snap -> lineage.contains(snap.id()) && snap.timestampMs() >= oldestMs)
+        .findFirst()
+        .filter(snap -> snap.synthetic() && !snap.isRoot() && snap.expiredMs().isEmpty())
+        .ifPresent(joined -> lasting.add(joined.id()));
     // A root that took the place of a young removal would take the removed rows with it.
     metadata.snapshots().stream()
         .filter(snap -> lineage.contains(snap.id()) && snap.timestampMs() >= oldestMs)
