@@ -86,11 +86,28 @@ class CreateTopicsTest {
         .doesNotContain("firth.retention");
   }
 
+  @Test
+  void aTopicWithAnEmptyPolicyDeletesNothing() throws Exception {
+    Map<String, String> settings = Map.of("cleanup.policy", "", "retention.ms", "1000");
+    admin
+        .createTopics(List.of(new NewTopic("made.kept", 1, (short) 1).configs(settings)))
+        .all()
+        .get();
+
+    assertThat(load("kept"))
+        .contains("\"history.expire.max-snapshot-age-ms\":\"" + Long.MAX_VALUE + "\"")
+        .doesNotContain("firth.retention");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "retention.ms, 0",
     "retention.ms, 7d",
     "retention.bytes, 1000000",
+    "retention.hours, 24",
+    "cleanup.policy, Compact",
+    "cleanup.policy, 'delete,bogus'",
+    "message.timestamp.before.max.ms, 3600000",
     "message.timestamp.type, LogAppendTime"
   })
   void aSettingThatWouldNotBeObeyedIsRefusedByName(String name, String value) {
