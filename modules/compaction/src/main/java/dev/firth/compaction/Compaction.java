@@ -105,7 +105,7 @@ public final class Compaction {
    */
   public CompletableFuture<Long> step(Version version, long changedMs, UpkeepRules rules) {
     int compactAt = rules.compactAt();
-    survey.lookFor(rules.smallBytes());
+    survey.lookFor(rules);
     if (running.release()) {
       unsurveyed = 1;
     }
@@ -167,6 +167,7 @@ public final class Compaction {
 
   private CompletableFuture<List<Merge>> plan(Version version, Slice slice, UpkeepRules rules) {
     long settledBeforeMs = context.loop().wallMs() - context.pace().settleMs();
+    AgeWindows windows = AgeWindows.of(rules, context.pace(), context.loop().wallMs());
     Tiers tiers =
         new Tiers(
             version.table().schema().idToName().size(),
@@ -178,12 +179,12 @@ public final class Compaction {
         survey.mergeable(slice).stream().collect(Collectors.partitioningBy(this::hasDeletes));
     Map<Boolean, List<SmallFile>> byTaken =
         byDeletes.getOrDefault(false, List.of()).stream()
-            .filter(file -> !Tiers.wouldOutlive(file, rules, context.loop().wallMs()))
+            .filter(windows::mayMerge)
             .collect(Collectors.partitioningBy(file -> taken.contains(file.uri())));
     List<SmallFile> files = byTaken.getOrDefault(false, List.of());
     return context
         .loop()
-        .background(() -> tiers.choose(files))
+        .background(() -> tiers.choose(files, windows))
         .thenApply(
             merges -> {
               long inSlice = merges.stream().mapToLong(merge -> merge.files().size()).sum();

@@ -8,12 +8,14 @@ import dev.firth.tables.iceberg.DataKey;
 import dev.firth.tables.manifest.DeleteFiles;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.rules.UpkeepRules;
+import dev.firth.tables.rules.UpkeepRules.MaxAge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collector;
@@ -68,15 +70,17 @@ final class Survey {
   private long filesInView;
   private int start;
   private long smallBytes;
+  private Optional<MaxAge> retention = Optional.empty();
 
   Survey(Context context) {
     this.context = context;
   }
 
-  /** Sets the size below which a file is small. */
-  void lookFor(long bytes) {
-    if (bytes != smallBytes) {
-      smallBytes = bytes;
+  /** Sets the size below which a file is small, and the column whose bounds are noted. */
+  void lookFor(UpkeepRules rules) {
+    if (rules.smallBytes() != smallBytes || !rules.maxAge().equals(retention)) {
+      smallBytes = rules.smallBytes();
+      retention = rules.maxAge();
       byManifest.clear();
       hasSmall.clear();
       passed.clear();
@@ -273,7 +277,7 @@ final class Survey {
     if (isSmall(live.file().fileSizeInBytes())) {
       DataKey.parse(prefix, live.file().location())
           .filter(key -> !key.full())
-          .ifPresent(key -> slice.add(SmallFile.of(live, key.wallMs())));
+          .ifPresent(key -> slice.add(SmallFile.of(live, key.wallMs(), retention)));
     }
   }
 }

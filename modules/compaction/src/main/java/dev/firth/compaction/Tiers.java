@@ -21,7 +21,6 @@ public final class Tiers {
   /** What a column's footer entry takes in memory once parsed, which can outweigh its rows. */
   private static final int COLUMN_BYTES = 600;
 
-  private static final long TOLERABLE_BYTES = 4 << 20;
   private static final int MERGE_FILES = 256;
   private static final long MERGE_FOOTER_BYTES = 16 << 20;
 
@@ -49,23 +48,19 @@ public final class Tiers {
     this.settledBeforeMs = settledBeforeMs;
   }
 
-  /**
-   * Retention drops whole files, so merging old rows with new ones keeps them for longer. A file
-   * that is cheap enough to query as it is stays so, once an eighth of its rows' time has passed.
-   */
-  static boolean wouldOutlive(SmallFile file, UpkeepRules rules, long wallMs) {
-    return file.bytes() >= TOLERABLE_BYTES
-        && rules.maxAge().filter(age -> wallMs - file.wallMs() > age.ms() / 8).isPresent();
-  }
-
-  List<Merge> choose(List<SmallFile> files) {
-    Map<List<Object>, List<SmallFile>> partitions = new LinkedHashMap<>();
+  List<Merge> choose(List<SmallFile> files, AgeWindows windows) {
+    record Group(List<Object> partition, long window) {}
+    Map<Group, List<SmallFile>> groups = new LinkedHashMap<>();
     files.stream()
         .sorted(Comparator.comparing(SmallFile::uri))
         .forEach(
-            file -> partitions.computeIfAbsent(file.partition(), _ -> new ArrayList<>()).add(file));
+            file ->
+                groups
+                    .computeIfAbsent(
+                        new Group(file.partition(), windows.windowOf(file)), _ -> new ArrayList<>())
+                    .add(file));
     List<Merge> merges = new ArrayList<>();
-    partitions.values().forEach(oldestFirst -> choose(oldestFirst, merges));
+    groups.values().forEach(oldestFirst -> choose(oldestFirst, merges));
     return merges;
   }
 

@@ -195,7 +195,7 @@ final class Retention {
         newestMs > cutoffMs + age.ms()
             && live.sequence() > version.lastDeleteSequence()
             && !FileEraser.isEngines(context, version.table(), file);
-    return maySplit ? age.oldestMs(file.lowerBounds()) : newestMs;
+    return maySplit ? age.boundMs(file.lowerBounds()) : newestMs;
   }
 
   /**

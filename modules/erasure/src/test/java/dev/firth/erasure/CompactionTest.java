@@ -92,24 +92,6 @@ class CompactionTest {
   }
 
   @Test
-  void rowsAreNotMergedWithMuchNewerOnesThatRetentionWouldKeepLonger() {
-    Engine engine = new Engine(node);
-    engine.table().updateSchema().addColumn("day", Types.DateType.get()).commit();
-    engine
-        .table()
-        .updateProperties()
-        .set("firth.retention.column", "day")
-        .set("firth.retention.ms", Long.toString(8 * HOUR_MS))
-        .commit();
-    String old = node.firstFile(flush(5_000_000)).location();
-    node.loop.advance(2 * HOUR_MS);
-    flushes(4, 5_000_000);
-    node.loop.advance(HOUR_MS);
-
-    assertThat(engine.files()).hasSize(2).map(DataFile::location).contains(old);
-  }
-
-  @Test
   void rowsThatCompressToNothingAreNotMergedWithoutEnd() {
     Engine engine = new Engine(node, "firth.compaction.files", "8");
     for (int i = 0; i < 100; i++) {

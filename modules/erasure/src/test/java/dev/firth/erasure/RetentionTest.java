@@ -4,11 +4,14 @@ import static dev.firth.erasure.OneNode.SELF;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.firth.tables.iceberg.Keys;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Metrics;
@@ -57,6 +60,51 @@ class RetentionTest {
 
     node.loop.advance(100 * HOUR_MS);
     assertThat(engine.numbers()).isEmpty();
+  }
+
+  /** The others are the hours by which a second row of each write is old, or none. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "null", "-9000", "9000", "-9000 9000", "3"})
+  void compactionKeepsNoRowOfAQuietTableMuchBeyondItsAge(String others) {
+    Engine engine = new Engine(node, TEN_HOURS);
+    int writes = 120;
+    for (int n = 0; n < writes; n++) {
+      StringBuilder rows = new StringBuilder(row(n, 0));
+      for (String hours : others.isEmpty() ? new String[0] : others.split(" ", -1)) {
+        rows.append(
+            hours.equals("null") ? "{'robot': 1, 'n': -1}\n" : row(-1, Integer.parseInt(hours)));
+      }
+      for (int flush = 0; flush < 4; flush++) {
+        node.write(SELF, rows.toString());
+      }
+      node.loop.advance(HOUR_MS / 4);
+    }
+
+    assertThat(engine.numbers().stream().filter(n -> n >= 0).distinct())
+        .containsAll(IntStream.range(writes - 39, writes).boxed().toList())
+        .allMatch(n -> n >= writes - 48);
+    assertThat(node.liveFiles()).isLessThan(120);
+  }
+
+  @Test
+  void anImportsRowWithoutATimeKeepsOnlyItselfThoughItsManifestIsIndexed() throws IOException {
+    Engine engine = new Engine(node, TEN_HOURS);
+    engine.table().updateProperties().set("firth.large-manifest-files", "1").commit();
+    DataFile file =
+        upload(engine, record(engine, 0, ago(12)), record(engine, 1, ago(0)).copy("ts", null));
+    String key = Keys.imported(engine.table().uuid()) + "plan/0/part.parquet";
+    byte[] bytes = node.store.get(node.storage.key(file.location()).get()).join().get().bytes();
+    node.store.put(key, Unpooled.wrappedBuffer(bytes)).join();
+    DataFiles.Builder imported = DataFiles.builder(engine.table().spec()).copy(file);
+    engine
+        .table()
+        .newAppend()
+        .appendFile(imported.withPath(node.storage.uri(key)).build())
+        .commit();
+
+    node.loop.advance(HOUR_MS);
+
+    assertThat(engine.numbers()).containsExactly(1);
   }
 
   @Test

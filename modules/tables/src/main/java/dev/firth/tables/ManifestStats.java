@@ -20,16 +20,22 @@ import org.jspecify.annotations.Nullable;
  * @param inherited whether every entry is a new file that takes its snapshot's ID from the manifest
  *     list, so that any snapshot can list the manifest as its own append
  * @param smallestBytes the size of the smallest file that compaction could take
- * @param ageColumn the ID of the retention column when the manifest was read, or null if none
- * @param oldestMs the lowest {@link MaxAge#newestMs} of any file, or the time at which a node wrote
- *     one if that is earlier
+ * @param retentionColumn that column's ID when the manifest was read, or null if there was none
+ * @param oldestMs retention has nothing to do before its limit passes this time. It is the lowest
+ *     {@link MaxAge#newestMs} of any file, but a file that may have to be split counts by its
+ *     oldest row.
  */
 public record ManifestStats(
     List<Range> ranges,
     boolean inherited,
     long smallestBytes,
-    @Nullable Integer ageColumn,
+    @Nullable Integer retentionColumn,
     long oldestMs) {
+  /**
+   * A manifest can have millions of files, so their ranges are joined whenever there are so many.
+   */
+  private static final int RANGES_IN_MEMORY = 32_768;
+
   /** Enough to keep apart a table's folders, or a few late files from the rest. */
   private static final int RANGES = 4;
 
@@ -40,13 +46,13 @@ public record ManifestStats(
    * Reads a manifest.
    *
    * @param dataPrefix the URI under which nodes write the table's files
-   * @param live gets the URIs of the live files
+   * @param live gets the URI of each live file
    */
   public static ManifestStats of(
-      byte[] file, String dataPrefix, @Nullable MaxAge age, Consumer<List<String>> live) {
+      byte[] file, String dataPrefix, @Nullable MaxAge age, long nowMs, Consumer<String> live) {
     var scan =
         new Consumer<EntryFormat.Brief>() {
-          final List<String> uris = new ArrayList<>();
+          List<Range> ranges = new ArrayList<>();
           boolean inherited = true;
           long smallestBytes = Long.MAX_VALUE;
           long oldestMs = Long.MAX_VALUE;
@@ -57,23 +63,26 @@ public record ManifestStats(
             if (entry.status() == EntryFormat.Status.DELETED) {
               return;
             }
-            uris.add(entry.uri());
+            live.accept(entry.uri());
+            ranges.add(new Range(entry.uri(), entry.uri()));
+            if (ranges.size() == RANGES_IN_MEMORY) {
+              ranges = join(ranges);
+            }
             Optional<DataKey> key = DataKey.parse(dataPrefix, entry.uri());
             if (entry.bytes() < smallestBytes && key.filter(one -> !one.full()).isPresent()) {
               smallestBytes = entry.bytes();
             }
             if (age != null) {
-              oldestMs = Math.min(oldestMs, age.newestMs(entry.upperBounds(), entry.nullCounts()));
-              oldestMs = Math.min(oldestMs, key.map(DataKey::wallMs).orElse(oldestMs));
+              long newestMs = age.newestMs(entry.upperBounds(), entry.nullCounts());
+              long dueMs = newestMs > nowMs ? age.boundMs(entry.lowerBounds()) : newestMs;
+              oldestMs = Math.min(oldestMs, dueMs);
             }
           }
         };
     EntryFormat.readBriefs(file, age != null, scan);
-    scan.uris.sort(null);
-    live.accept(scan.uris);
     Integer column = age == null ? null : age.column().fieldId();
     return new ManifestStats(
-        ranges(scan.uris), scan.inherited, scan.smallestBytes, column, scan.oldestMs);
+        join(scan.ranges), scan.inherited, scan.smallestBytes, column, scan.oldestMs);
   }
 
   /** False only if none of the files is live in the manifest. */
@@ -83,13 +92,22 @@ public record ManifestStats(
   }
 
   /** Cuts between the neighbours that have least in common. Nodes' names start with the time. */
-  private static List<Range> ranges(List<String> sorted) {
+  private static List<Range> join(List<Range> any) {
+    any.sort(Comparator.comparing(Range::first));
+    List<Range> sorted = new ArrayList<>();
+    for (Range next : any) {
+      if (sorted.isEmpty() || next.first.compareTo(sorted.getLast().last) > 0) {
+        sorted.add(next);
+      } else if (next.last.compareTo(sorted.getLast().last) > 0) {
+        sorted.add(new Range(sorted.removeLast().first, next.last));
+      }
+    }
     if (sorted.isEmpty()) {
-      return List.of();
+      return sorted;
     }
     int[] common = new int[sorted.size()];
     for (int i = 1; i < common.length; i++) {
-      common[i] = commonPrefix(sorted.get(i - 1), sorted.get(i));
+      common[i] = commonPrefix(sorted.get(i - 1).last, sorted.get(i).first);
     }
     List<Integer> cuts =
         IntStream.range(1, common.length)
@@ -101,10 +119,10 @@ public record ManifestStats(
     List<Range> ranges = new ArrayList<>();
     int start = 0;
     for (int cut : cuts) {
-      ranges.add(new Range(sorted.get(start), sorted.get(cut - 1)));
+      ranges.add(new Range(sorted.get(start).first, sorted.get(cut - 1).last));
       start = cut;
     }
-    ranges.add(new Range(sorted.get(start), sorted.getLast()));
+    ranges.add(new Range(sorted.get(start).first, sorted.getLast().last));
     return ranges;
   }
 

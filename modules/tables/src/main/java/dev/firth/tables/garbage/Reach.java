@@ -83,9 +83,10 @@ public final class Reach {
     NavigableSet<String> left = new TreeSet<>(files);
     unlisted.forEach(left::remove);
     left.removeIf(this::reaches);
+    Set<String> sought = new HashSet<>(left);
     Gate reading = new Gate(Batched.FILES);
     return Futures.each(
-            holders.values(), manifest -> reading.run(1, () -> strikeOff(manifest, left)))
+            holders.values(), manifest -> reading.run(1, () -> strikeOff(manifest, sought, left)))
         .thenApply(_ -> List.copyOf(left));
   }
 
@@ -94,7 +95,8 @@ public final class Reach {
     return index.save(metadata::contains);
   }
 
-  private CompletableFuture<Void> strikeOff(Manifest manifest, NavigableSet<String> left) {
+  private CompletableFuture<Void> strikeOff(
+      Manifest manifest, Set<String> sought, NavigableSet<String> left) {
     if (left.isEmpty()) {
       return Futures.done();
     }
@@ -104,7 +106,7 @@ public final class Reach {
             stats ->
                 stats.isPresent() && !stats.get().mayHoldAny(left)
                     ? Futures.done()
-                    : index.read(manifest, live -> live.forEach(left::remove)).thenAccept(_ -> {}));
+                    : index.read(manifest, sought, left::remove).thenAccept(_ -> {}));
   }
 
   /** What a retained child keeps need not be looked for in its parent. */

@@ -14,11 +14,11 @@ import dev.firth.tables.iceberg.Definition;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.rules.UpkeepRules;
 import dev.firth.tables.rules.UpkeepRules.MaxAge;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -93,23 +93,34 @@ public final class ManifestIndex {
                 found
                     .filter(this::hasAge)
                     .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> read(manifest, _ -> {})));
+                    .orElseGet(() -> read(manifest, Set.of(), _ -> {})));
   }
 
-  /** Reads a manifest that a retained version reaches, and passes on its live files' URIs. */
-  public CompletableFuture<ManifestStats> read(Manifest manifest, Consumer<List<String>> live) {
-    List<String> uris = new ArrayList<>();
+  /**
+   * Reads a manifest that a retained version reaches, and passes on those of some URIs that are of
+   * its live files. {@code sought} is read off the loop, and must not change.
+   */
+  public CompletableFuture<ManifestStats> read(
+      Manifest manifest, Set<String> sought, Consumer<String> live) {
+    Set<String> found = new HashSet<>();
+    Consumer<String> note =
+        uri -> {
+          if (sought.contains(uri)) {
+            found.add(uri);
+          }
+        };
+    long nowMs = loop.wallMs();
     return heads
         .parse(
             manifest.uri(),
-            file -> loop.background(() -> ManifestStats.of(file, dataPrefix, age, uris::addAll)))
+            file -> loop.background(() -> ManifestStats.of(file, dataPrefix, age, nowMs, note)))
         .thenApply(
             stats -> {
               known.put(manifest.uri(), stats);
               if (isLarge(manifest)) {
                 unsaved.put(manifest.uri(), stats);
               }
-              live.accept(uris);
+              found.forEach(live);
               return stats;
             });
   }
@@ -140,7 +151,7 @@ public final class ManifestIndex {
   }
 
   private boolean hasAge(ManifestStats stats) {
-    return age == null || Integer.valueOf(age.column().fieldId()).equals(stats.ageColumn());
+    return age == null || Integer.valueOf(age.column().fieldId()).equals(stats.retentionColumn());
   }
 
   /** Files are deleted on its word, so one without a good checksum counts as empty. */

@@ -44,6 +44,7 @@ public final class EntryFormat {
       briefs(
           DataFile.FILE_PATH,
           DataFile.FILE_SIZE,
+          DataFile.LOWER_BOUNDS,
           DataFile.UPPER_BOUNDS,
           DataFile.NULL_VALUE_COUNTS);
 
@@ -79,6 +80,7 @@ public final class EntryFormat {
       boolean namesSnapshot,
       String uri,
       long bytes,
+      @Nullable Map<Integer, ByteBuffer> lowerBounds,
       @Nullable Map<Integer, ByteBuffer> upperBounds,
       @Nullable Map<Integer, Long> nullCounts) {}
 
@@ -97,7 +99,8 @@ public final class EntryFormat {
                   data.get(0, String.class),
                   data.get(1, Long.class),
                   withBounds ? data.get(2, Map.class) : null,
-                  withBounds ? data.get(3, Map.class) : null));
+                  withBounds ? data.get(3, Map.class) : null,
+                  withBounds ? data.get(4, Map.class) : null));
         });
   }
 

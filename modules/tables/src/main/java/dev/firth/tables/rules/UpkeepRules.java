@@ -52,18 +52,14 @@ public record UpkeepRules(
      */
     public long newestMs(
         @Nullable Map<Integer, ByteBuffer> upperBounds, @Nullable Map<Integer, Long> nullCounts) {
-      ByteBuffer bound = upperBounds == null ? null : upperBounds.get(column.fieldId());
-      if (bound == null
-          || nullCounts == null
-          || nullCounts.getOrDefault(column.fieldId(), 1L) > 0) {
-        return Long.MAX_VALUE;
-      }
-      return timeMs(Conversions.fromByteBuffer(column.type(), bound));
+      return nullCounts == null || nullCounts.getOrDefault(column.fieldId(), 1L) > 0
+          ? Long.MAX_VALUE
+          : boundMs(upperBounds);
     }
 
-    /** The time of a file's oldest row, from its metrics, or {@link Long#MAX_VALUE}. */
-    public long oldestMs(@Nullable Map<Integer, ByteBuffer> lowerBounds) {
-      ByteBuffer bound = lowerBounds == null ? null : lowerBounds.get(column.fieldId());
+    /** The time of a bound in a file's metrics, or {@link Long#MAX_VALUE} if it has none. */
+    public long boundMs(@Nullable Map<Integer, ByteBuffer> bounds) {
+      ByteBuffer bound = bounds == null ? null : bounds.get(column.fieldId());
       return timeMs(bound == null ? null : Conversions.fromByteBuffer(column.type(), bound));
     }
 
