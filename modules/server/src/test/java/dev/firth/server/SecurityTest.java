@@ -218,6 +218,37 @@ class SecurityTest {
   }
 
   @Test
+  void theRepeatOfACommitIsNotCalledRefusedOnceItsTokenHasLapsed() throws Exception {
+    String revoked = token(ADMIN, "*");
+    String expired = TOKENS.mint(Set.of(ADMIN), List.of("*"), null, Instant.now().minusSeconds(2));
+    String key = UUID.randomUUID().toString();
+    assertThat(commit(revoked, key).status()).isEqualTo(200);
+    String rule = "/api/access/revocations/id/" + Tokens.identityOf(revoked).id();
+    assertThat(call(token(ADMIN, "*"), "PUT", rule, "").status()).isEqualTo(200);
+
+    for (String token : List.of(revoked, expired)) {
+      Reply repeat = commit(token, key);
+      assertThat(repeat.status()).isEqualTo(500);
+      assertThat(repeat.text()).contains("CommitStateUnknownException", "The token");
+      assertThat(commit(token, "no key").status()).isEqualTo(401);
+    }
+    assertThat(commit(token(Scope.READ, "*"), UUID.randomUUID().toString()).status())
+        .isEqualTo(403);
+  }
+
+  private static Reply commit(String token, String key) throws Exception {
+    return cluster.send(
+        0,
+        "POST",
+        "/iceberg/v1/namespaces/fleet/tables/events",
+        "{\"requirements\": [], \"updates\": []}",
+        "Authorization",
+        "Bearer " + token,
+        "Idempotency-Key",
+        key);
+  }
+
+  @Test
   void aTokenStopsWorkingOnOpenStreamsWhenItExpires() throws Exception {
     outcomes(0, token(WRITE, "*"), "warm", "r");
     Instant expiry = Instant.now().plusSeconds(5);

@@ -37,6 +37,8 @@ final class CatalogServer implements AutoCloseable {
   /** If set, each change's first answer is replaced by a 502, and this runs before the repeat. */
   volatile @Nullable Runnable afterLostAnswer;
 
+  volatile Access access = Access.OPEN;
+
   private final Set<String> keysSeen = new HashSet<>();
 
   CatalogServer(TestCluster cluster, int node) throws IOException {
@@ -88,9 +90,7 @@ final class CatalogServer implements AutoCloseable {
       }
       byte[] body = exchange.getRequestBody().readAllBytes();
       ApiResponse response =
-          cluster
-              .node(node)
-              .handle(new ApiRequest(method, path, query, headers, body, Access.OPEN));
+          cluster.node(node).handle(new ApiRequest(method, path, query, headers, body, access));
       if (afterLostAnswer instanceof Runnable meanwhile
           && (method.equals("POST") || method.equals("DELETE"))
           && keysSeen.add(headers.get("idempotency-key"))) {

@@ -9,7 +9,6 @@ import dev.firth.tables.iceberg.Keys;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.catalog.Namespace;
 import org.junit.jupiter.api.Test;
@@ -75,22 +74,30 @@ class IdempotencyKeyTest extends HistoryFixture {
   void onceARepeatIsRefusedTheFirstCopyIsNeverMade() {
     table = cluster.create(1);
     stream(1);
-    TestNode committer = cluster.committer();
-    ApiRequest commit = keyed("POST", EVENTS, set("a", "1", List.of()));
-    cluster.linksCut = true;
-    var first = cluster.node(1 - cluster.nodes.indexOf(committer)).tables.catalog().handle(commit);
-    while (cluster.held.isEmpty()) {
-      cluster.loop.advance(10);
-    }
+    long now = cluster.read().currentSnapshot().snapshotId();
+    Map<String, ?> tagged =
+        Map.of("type", "assert-ref-snapshot-id", "ref", "t", "snapshot-id", now);
+    ApiRequest commit = keyed("POST", EVENTS, set("a", "1", List.of(tagged)));
+    assertThat(cluster.node(0).handle(commit).status()).isEqualTo(409);
 
-    hungUp = true;
-    assertThat(committer.handle(commit).status()).isEqualTo(409);
-    for (Supplier<?> call : List.copyOf(cluster.held)) {
-      var _ = call.get();
-    }
+    tag("t");
 
-    assertThat(cluster.loop.await(first).status()).isEqualTo(409);
+    assertThat(twice(commit)).containsOnly(409);
     assertThat(cluster.read().properties()).doesNotContainKey("a");
+  }
+
+  @Test
+  void aCopyThatWasGivenUpDoesNotStopTheNext() {
+    table = cluster.create(1);
+    ApiRequest commit = keyed("POST", EVENTS, set("a", "1", List.of()));
+    hungUp = true;
+    assertThat(twice(commit)).containsOnly(500);
+    assertThat(cluster.read().properties()).doesNotContainKey("a");
+
+    hungUp = false;
+
+    assertThat(twice(commit)).containsOnly(200);
+    assertThat(cluster.read().properties()).containsEntry("a", "1");
   }
 
   @Test

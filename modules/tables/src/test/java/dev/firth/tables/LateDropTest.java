@@ -20,7 +20,8 @@ final class LateDropTest {
 
   @Test
   void aDropThatNamesItsTableCanBeRepeatedAndSparesTheNext() {
-    Map<String, String> old = Map.of("tableUuid", cluster.create(1).ref().uuid().toString());
+    Map<String, String> old =
+        Map.of("tableUuid", cluster.create(1).ref().uuid().toString(), "purgeRequested", "true");
     assertThat(drop(cluster.node(0), old, false).status()).isEqualTo(204);
     cluster.create(1);
 

@@ -5,7 +5,9 @@ import dev.firth.client.Api;
 import dev.firth.client.Catalog;
 import dev.firth.runtime.Json;
 import dev.firth.wire.TableName;
+import dev.firth.wire.Timeouts;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -30,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  * certificates and failover as every other command.
  */
 public final class CatalogTable implements TableOperations {
+  /**
+   * A doubling waits up to a handoff's time for the table's writers, and another for its buckets. A
+   * node that stops answering is left sooner.
+   */
+  private static final Duration COMMIT_TIMEOUT = Duration.ofMillis(3 * Timeouts.HANDOFF_MS);
+
   private final Api api;
   private final String path;
   private final Map<String, String> storeOverrides;
@@ -70,7 +78,8 @@ public final class CatalogTable implements TableOperations {
     JsonNode body = Json.read(request.getBytes(StandardCharsets.UTF_8), JsonNode.class);
     // The call is repeated after a silence, and the ID keeps it from being made twice.
     String once = path + "?commitId=" + UUID.randomUUID();
-    current = LoadTableResponseParser.fromJson(api.call("POST", once, body)).tableMetadata();
+    JsonNode answer = api.unattended().call("POST", once, body, COMMIT_TIMEOUT);
+    current = LoadTableResponseParser.fromJson(answer).tableMetadata();
   }
 
   @Override

@@ -3,6 +3,8 @@ package dev.firth.server.http;
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.runtime.api.IcebergCall;
+import dev.firth.runtime.api.IcebergCall.Problem;
 import dev.firth.server.ingest.Receipt;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.ErrorCode;
@@ -18,7 +20,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import java.util.Map;
 
 /** Turns answers and failures into HTTP. */
 final class Responses {
@@ -52,27 +53,35 @@ final class Responses {
   static FullHttpResponse error(HttpRequest request, Throwable error) {
     FirthException refusal = Refusals.of(error);
     int status = refusal.code().httpStatus();
-    Object body =
-        request.uri().startsWith("/iceberg")
-            ? icebergError(status, icebergType(refusal), refusal.getMessage())
-            : Receipt.refused(null, refusal);
-    return to(request, ApiResponse.json(status, body));
+    return to(
+        request,
+        isForCatalog(request)
+            ? icebergCall(request)
+                .failure(
+                    new Problem(String.valueOf(refusal.getMessage()), icebergType(refusal), status),
+                    false)
+            : ApiResponse.json(status, Receipt.refused(null, refusal)));
   }
 
   /** For a call that is still being worked on as its node leaves. */
   static FullHttpResponse cutShort(HttpRequest request) {
     String message = "The node has left before this call ended, so its outcome is unknown";
     HttpUtil.setKeepAlive(request, false);
-    // On 503, Iceberg before 1.10 sends a commit again, and then deletes its files.
-    return request.uri().startsWith("/iceberg") && request.method().equals(HttpMethod.POST)
-        ? to(
-            request,
-            ApiResponse.json(500, icebergError(500, "CommitStateUnknownException", message)))
+    return isForCatalog(request) && request.method().equals(HttpMethod.POST)
+        ? to(request, IcebergCall.unknownOutcome(message))
         : error(request, new FirthException(ErrorCode.UNAVAILABLE, message));
   }
 
-  private static Object icebergError(int status, String type, String message) {
-    return Map.of("error", Map.of("message", message, "type", type, "code", status));
+  private static boolean isForCatalog(HttpRequest request) {
+    return request.uri().startsWith("/iceberg");
+  }
+
+  /** The path is not decoded, as that may be what has failed. */
+  private static IcebergCall icebergCall(HttpRequest request) {
+    return new IcebergCall(
+        request.method().name(),
+        Uris.rawSegments(request.uri()).skip(1).toList(),
+        request.headers().get(IcebergCall.KEY_HEADER));
   }
 
   static FullHttpResponse interim(HttpResponseStatus status) {

@@ -4,10 +4,10 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Takes a request's target apart. */
 final class Uris {
@@ -21,17 +21,16 @@ final class Uris {
 
   /** Each segment is decoded alone, so that an escaped slash stays inside its segment. */
   static List<String> segments(String uri) {
-    List<String> segments = new ArrayList<>();
     try {
-      for (String raw : new QueryStringDecoder(uri).rawPath().split("/", 0)) {
-        if (!raw.isEmpty()) {
-          segments.add(new QueryStringDecoder(raw).path());
-        }
-      }
+      return rawSegments(uri).map(raw -> new QueryStringDecoder(raw).path()).toList();
     } catch (IllegalArgumentException _) {
       throw badEscape();
     }
-    return segments;
+  }
+
+  static Stream<String> rawSegments(String uri) {
+    return Stream.of(new QueryStringDecoder(uri).rawPath().split("/", 0))
+        .filter(raw -> !raw.isEmpty());
   }
 
   static Map<String, String> query(String uri) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.api.ApiResponse;
 import dev.firth.runtime.api.LoadToken;
 import dev.firth.tables.Head;
 import dev.firth.tables.commit.BoundsMender;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Makes one engine's commit to a table that exists. Each try is tied to a head that was read while
  * the engine still waited, so a commit that it has given up cannot undo a later one.
  */
-final class EngineCommit {
+final class EngineCommit implements CommitOutcome.Attempt {
   /** A doubling is a handoff of every bucket, which takes at most this long. */
   private static final long DOUBLING_MS = 15_000;
 
@@ -44,6 +45,7 @@ final class EngineCommit {
   private final Thinner thinner;
   private final BoundsMender mender;
   private final Statements statements;
+  private final Loads loads;
   private final TableName name;
   private final Request request;
   private int expiryTries;
@@ -85,6 +87,7 @@ final class EngineCommit {
       Thinner thinner,
       BoundsMender mender,
       Statements statements,
+      Loads loads,
       TableName name,
       Request request) {
     this.context = context;
@@ -92,23 +95,47 @@ final class EngineCommit {
     this.thinner = thinner;
     this.mender = mender;
     this.statements = statements;
+    this.loads = loads;
     this.name = name;
     this.request = request;
   }
 
-  /** Answers with a head that holds the commit. */
-  CompletableFuture<Head> run() {
+  @Override
+  public CompletableFuture<Head> make() {
     // Flushes are held only briefly for an engine's retry, so the files do not wait for the head.
     var _ = context.heads().cached(name).head().visible().map(this::checkFiles);
-    return statements
-        .awaitReports(name)
-        .thenCompose(_ -> read())
-        .thenCompose(this::attempt)
-        .exceptionallyCompose(this::refuseEveryCopy)
-        .thenCompose(
-            head ->
-                Futures.both(
-                    awaitOwners(head), awaitDoubling(head), (_, _) -> completedFuture(head)));
+    return statements.awaitReports(name).thenCompose(_ -> read()).thenCompose(this::attempt);
+  }
+
+  /**
+   * The usual refusal needs no swap: in a table that takes streams, main only moves forward. But
+   * another copy may be made on the latest version, as a delete is that must leave later files.
+   */
+  @Override
+  public boolean isRuledOutBy(Head head) {
+    return head.counter() == 0
+        || (request.javaLibrary()
+            && !UnseenRows.mayLeaveLaterFiles(request.commit(), request.load())
+            && head.visible()
+                .filter(
+                    table -> table.progress().buckets() > 0 && !table.history().tail().isEmpty())
+                .filter(
+                    table ->
+                        request.commit().requiresOtherMain(table.history().tail().getLast().id()))
+                .isPresent());
+  }
+
+  @Override
+  public boolean wasMadeOn(Head head, Head.Table table) {
+    return !request.commit().requiresOtherTable(table.uuid());
+  }
+
+  @Override
+  public CompletableFuture<ApiResponse> respond(Head head) {
+    return Futures.both(
+        awaitOwners(head),
+        awaitDoubling(head),
+        (_, _) -> loads.respond(name, TableCalls.visible(name, head)));
   }
 
   private CompletableFuture<Head> read() {
@@ -116,11 +143,11 @@ final class EngineCommit {
   }
 
   private CompletableFuture<Head> attempt(Head head) {
-    Head.Table table = TableCalls.visible(name, head);
-    Change.Once once = Change.Once.after(head, context.loop(), request.sender().requestId());
-    if (head.applied().has(once.id())) {
-      return completedFuture(head);
+    if (request.sender().isAnsweredBy(head)) {
+      return context.heads().marked(name, head);
     }
+    Head.Table table = TableCalls.visible(name, head);
+    Change.Once once = request.sender().once(head, context.loop());
     int buckets = table.progress().bucketRecords();
     if (!writersAwaited && buckets > 0 && request.commit().setsBuckets(2 * buckets)) {
       return awaitWriters(table).thenCompose(_ -> read()).thenCompose(this::attempt);
@@ -152,46 +179,6 @@ final class EngineCommit {
               var _ = awaitDoubling(head);
               return TableCalls.isConflict(error) ? maybeRetry(table, error) : failedFuture(error);
             });
-  }
-
-  /**
-   * An engine deletes the files of a commit that is refused. Another node may still be working on a
-   * copy of the request, so the refusal stands only once no copy can be made.
-   */
-  private CompletableFuture<Head> refuseEveryCopy(Throwable error) {
-    IdempotencyKey key = request.sender().key().orElse(null);
-    if (key == null
-        || !(Futures.cause(error) instanceof FirthException refusal)
-        || refusal.code().retry()
-        || refusal.code() == ErrorCode.NOT_FOUND) {
-      return failedFuture(error);
-    }
-    Head latest = commits.latest(name);
-    Change withdraw =
-        new Change.Withdraw(Change.Once.after(latest, context.loop(), key.requestId()));
-    return (isStaleForGood(latest) ? completedFuture(latest) : commits.submit(name, withdraw))
-        .thenApply(
-            head -> {
-              if (head.applied().has(key.requestId())) {
-                return head;
-              }
-              throw key.hasExpired(context.loop().wallMs())
-                  ? new FirthException(
-                      ErrorCode.UNAVAILABLE,
-                      "The Idempotency-Key is too old to tell whether an earlier copy of this commit was made. "
-                          + refusal.getMessage())
-                  : refusal;
-            });
-  }
-
-  /** The usual refusal needs no swap: in a table that takes streams, main only moves forward. */
-  private boolean isStaleForGood(Head head) {
-    return request.javaLibrary()
-        && head.visible()
-            .filter(table -> table.progress().buckets() > 0 && !table.history().tail().isEmpty())
-            .filter(
-                table -> request.commit().requiresOtherMain(table.history().tail().getLast().id()))
-            .isPresent();
   }
 
   /**

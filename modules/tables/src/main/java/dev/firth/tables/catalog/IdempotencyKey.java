@@ -3,12 +3,12 @@ package dev.firth.tables.catalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.IcebergCall;
 import dev.firth.tables.RequestIds;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
@@ -18,13 +18,9 @@ import java.util.zip.CRC32C;
  *     not taken for a repeat and dropped
  */
 record IdempotencyKey(UUID key, String requestId) {
-  private static final Pattern UUID_TEXT =
-      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
-
-  /** Writers may send the header with every call, for their write IDs. Only a UUID is a key. */
   static Optional<IdempotencyKey> of(ApiRequest request) {
-    return Optional.ofNullable(request.headers().get("idempotency-key"))
-        .filter(UUID_TEXT.asMatchPredicate())
+    return IcebergCall.of(request)
+        .key()
         .or(() -> Optional.ofNullable(request.query().get("commitId")))
         .map(IdempotencyKey::parse)
         .map(key -> new IdempotencyKey(key, requestId(key, request)));

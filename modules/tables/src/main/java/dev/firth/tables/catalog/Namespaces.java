@@ -150,7 +150,7 @@ final class Namespaces {
 
   private static Edit undoDrop(Sender sender, Map<String, String> properties) {
     return (found, requests) -> {
-      sender.key().ifPresent(key -> requests.remove(key.requestId()));
+      requests.remove(sender.changeId());
       return found.or(() -> Optional.of(properties));
     };
   }
@@ -158,8 +158,7 @@ final class Namespaces {
   /** Makes a change while its client waits, unless an earlier copy of the request has made it. */
   private Edit once(Sender sender, UnaryOperator<Optional<Map<String, String>>> change) {
     return (found, requests) -> {
-      if (sender.requestId() instanceof String id
-          && requests.putIfAbsent(id, context.loop().wallMs()) != null) {
+      if (requests.putIfAbsent(sender.changeId(), context.loop().wallMs()) != null) {
         return found;
       }
       Optional<Map<String, String>> changed = change.apply(found);

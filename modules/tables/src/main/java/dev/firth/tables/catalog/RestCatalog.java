@@ -6,6 +6,8 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.runtime.api.IcebergCall;
+import dev.firth.runtime.api.IcebergCall.Problem;
 import dev.firth.tables.RequestIds;
 import dev.firth.tables.commit.BoundsMender;
 import dev.firth.tables.commit.Commits;
@@ -37,8 +39,6 @@ public final class RestCatalog implements ApiHandler {
   private interface Call {
     CompletableFuture<ApiResponse> answer(ApiRequest request);
   }
-
-  private record Problem(String message, String type, int code) {}
 
   private final Map<Endpoint, Call> calls = new LinkedHashMap<>();
   private final List<String> standardEndpoints;
@@ -171,11 +171,11 @@ public final class RestCatalog implements ApiHandler {
   }
 
   private static ApiResponse error(ApiRequest request, Throwable thrown) {
-    Throwable error = Futures.cause(thrown);
-    if (error instanceof FirthException e && e.code().retry() && isCommit(request)) {
-      // On 429 or 503, Iceberg before 1.10 sends a commit again, and then deletes its files.
-      return problem(500, "CommitStateUnknownException", error);
-    }
+    boolean settled = Futures.cause(thrown) instanceof SettledRefusal;
+    Throwable error =
+        Futures.cause(thrown) instanceof SettledRefusal refusal
+            ? refusal.reason()
+            : Futures.cause(thrown);
     int status =
         switch (error) {
           case FirthException e -> e.code().httpStatus();
@@ -192,22 +192,15 @@ public final class RestCatalog implements ApiHandler {
         error instanceof FirthException e
             ? type(e.code(), request)
             : error.getClass().getSimpleName();
-    return problem(status, type, error);
-  }
-
-  private static boolean isCommit(ApiRequest request) {
-    return matches(Endpoint.V1_UPDATE_TABLE, request) || matches(Endpoint.V1_UPDATE_VIEW, request);
-  }
-
-  private static ApiResponse problem(int status, String type, Throwable error) {
-    return ApiResponse.json(
-        status, Map.of("error", new Problem(String.valueOf(error.getMessage()), type, status)));
+    return IcebergCall.of(request)
+        .failure(new Problem(String.valueOf(error.getMessage()), type, status), settled);
   }
 
   private static String type(ErrorCode code, ApiRequest request) {
     return switch (code) {
       case NOT_FOUND -> "NoSuchTableException";
-      case CONFLICT -> isCommit(request) ? "CommitFailedException" : "AlreadyExistsException";
+      case CONFLICT ->
+          IcebergCall.of(request).isCommit() ? "CommitFailedException" : "AlreadyExistsException";
       case FORBIDDEN -> "ForbiddenException";
       case INVALID ->
           matches(Endpoint.V1_CREATE_VIEW, request)

@@ -15,11 +15,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * The client of a call that changes something. It is asked about after the read that the change is
  * conditional on. If it was still waiting then, the change cannot undo any that it sends later.
+ *
+ * @param nonce names this copy of the request
  */
 record Sender(
-    Lifecycle lifecycle, BooleanSupplier abandoned, long receivedMs, Optional<IdempotencyKey> key) {
+    Lifecycle lifecycle,
+    BooleanSupplier abandoned,
+    long receivedMs,
+    Optional<IdempotencyKey> key,
+    String nonce) {
   @Nullable String requestId() {
     return key.map(IdempotencyKey::requestId).orElse(null);
+  }
+
+  /** Even without a key, a change is applied again after a swap whose outcome is unknown. */
+  String changeId() {
+    return key.map(IdempotencyKey::requestId).orElse(nonce + RequestIds.SUFFIX);
   }
 
   Change.Once once(Head head, Loop loop) {
@@ -31,10 +42,8 @@ record Sender(
     return key.filter(found -> head.applied().has(found.requestId())).isPresent();
   }
 
-  /** False if the request has a key, and another request made the head's table. */
-  boolean mayHaveCreated(Head head, UUID table) {
-    return key.map(found -> head.applied().has(RequestIds.ofCreation(table, found.requestId())))
-        .orElse(true);
+  boolean hasCreated(Head head, UUID table) {
+    return head.applied().has(RequestIds.ofCreation(table, changeId()));
   }
 
   boolean mayHaveGivenUp() {

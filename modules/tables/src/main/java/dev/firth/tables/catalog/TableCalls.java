@@ -23,11 +23,11 @@ import dev.firth.tables.rules.TableRules;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
-import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.TableMetadata;
 
 /** The catalog's calls on tables. Loading one takes the read scope, and changing one an admin. */
 final class TableCalls {
@@ -106,12 +106,13 @@ final class TableCalls {
     boolean purge = Boolean.parseBoolean(request.query().get("purgeRequested"));
     String uuid = request.query().get("tableUuid");
     request.audit().changing("drop table", name.toString(), purge ? List.of("purge") : List.of());
-    return (uuid == null
-            ? lifecycle.drop(name, purge, request.abandoned(), sender(request).requestId())
-            : lifecycle.drop(
-                new TableRef(TableRules.judge(() -> UUID.fromString(uuid)), name),
-                purge,
-                request.abandoned()))
+    return lifecycle
+        .drop(
+            name,
+            uuid == null ? null : TableRules.judge(() -> UUID.fromString(uuid)),
+            purge,
+            request.abandoned(),
+            sender(request).requestId())
         .thenApply(_ -> Bodies.NO_CONTENT);
   }
 
@@ -149,44 +150,60 @@ final class TableCalls {
         .exceptionallyCompose(error -> unlessCreated(name, sender, error));
   }
 
+  /**
+   * Every copy of a request has the same body and token, and a token's scopes never change. So a
+   * refusal for either is settled at once. But a token may have been valid for an earlier copy.
+   */
   CompletableFuture<ApiResponse> commit(TableName name, ApiRequest request) {
-    request.access().require(Access.Scope.ADMIN, name);
-    String json = Bodies.text(request);
     Sender sender = sender(request);
-    return context
-        .loop()
-        .compute(() -> new OutsideCommit(json))
-        .thenApply(
-            commit -> {
-              request.audit().changing("update table", name.toString(), commit.actions());
-              return commit;
-            })
+    return Futures.done()
+        .thenRun(() -> request.access().require(Access.Scope.ADMIN, name))
+        .thenApply(_ -> Bodies.text(request))
         .thenCompose(
-            commit ->
-                commit.creates()
-                    ? createStaged(name, commit, sender)
-                        .exceptionallyCompose(error -> unlessCreated(name, sender, error))
-                    : new EngineCommit(
-                            context,
-                            commits,
-                            thinner,
-                            mender,
-                            statements,
-                            name,
-                            new EngineCommit.Request(
-                                commit,
-                                json,
-                                sender,
-                                Statements.isFromJavaLibrary(request) || commit.isFromJavaLibrary(),
-                                LoadToken.of(request).orElse(null)))
-                        .run()
-                        .thenCompose(head -> respond(name, head)));
+            json ->
+                context
+                    .loop()
+                    .compute(() -> new OutsideCommit(json))
+                    .thenApply(commit -> attempt(name, request, json, commit, sender)))
+        .exceptionallyCompose(
+            error ->
+                failedFuture(
+                    Futures.cause(error) instanceof FirthException e
+                            && e.code() == ErrorCode.UNAUTHENTICATED
+                        ? error
+                        : new SettledRefusal(error)))
+        .thenCompose(new CommitOutcome(context, commits, name, sender)::of);
+  }
+
+  private CommitOutcome.Attempt attempt(
+      TableName name, ApiRequest request, String json, OutsideCommit commit, Sender sender) {
+    request.audit().changing("update table", name.toString(), commit.actions());
+    return commit.creates()
+        ? new StagedCreate(name, commit, sender)
+        : new EngineCommit(
+            context,
+            commits,
+            thinner,
+            mender,
+            statements,
+            loads,
+            name,
+            new EngineCommit.Request(
+                commit,
+                json,
+                sender,
+                Statements.isFromJavaLibrary(request) || commit.isFromJavaLibrary(),
+                LoadToken.of(request).orElse(null)));
   }
 
   /** For a request that has just been received. */
   Sender sender(ApiRequest request) {
     return new Sender(
-        lifecycle, request.abandoned(), context.loop().nowMs(), IdempotencyKey.of(request));
+        lifecycle,
+        request.abandoned(),
+        context.loop().nowMs(),
+        IdempotencyKey.of(request),
+        context.loop().nonce());
   }
 
   private CompletableFuture<Head> vacancy(TableName name, Sender sender) {
@@ -204,44 +221,72 @@ final class TableCalls {
             });
   }
 
-  private CompletableFuture<ApiResponse> createStaged(
-      TableName name, OutsideCommit commit, Sender sender) {
-    return vacancy(name, sender)
-        .exceptionallyCompose(
-            error ->
-                failedFuture(
-                    isConflict(error) && context.heads().cached(name).head().view() == null
-                        ? new FirthException(
-                            ErrorCode.CONFLICT, "Requirement failed: table already exists", error)
-                        : error))
-        .thenCompose(
-            vacancy ->
-                context
-                    .loop()
-                    .compute(commit::create)
-                    .thenCompose(
-                        table ->
-                            lifecycle
-                                .creation(name, vacancy, table)
-                                .thenCompose(
-                                    change ->
-                                        AddedSnapshots.check(
-                                                context,
-                                                UUID.fromString(table.uuid()),
-                                                commit,
-                                                (_, _) -> {})
-                                            .thenCompose(_ -> create(name, change, sender)))));
+  /** The commit that creates a staged table, with its first rows. */
+  private final class StagedCreate implements CommitOutcome.Attempt {
+    private final TableName name;
+    private final OutsideCommit commit;
+    private final Sender sender;
+
+    StagedCreate(TableName name, OutsideCommit commit, Sender sender) {
+      this.name = name;
+      this.commit = commit;
+      this.sender = sender;
+    }
+
+    @Override
+    public CompletableFuture<Head> make() {
+      return vacancy(name, sender)
+          .exceptionallyCompose(
+              error ->
+                  failedFuture(
+                      isConflict(error) && context.heads().cached(name).head().view() == null
+                          ? new FirthException(
+                              ErrorCode.CONFLICT, "Requirement failed: table already exists", error)
+                          : error))
+          .thenCompose(
+              vacancy ->
+                  context
+                      .loop()
+                      .compute(commit::create)
+                      .thenCompose(table -> make(vacancy, table)));
+    }
+
+    private CompletableFuture<Head> make(Head vacancy, TableMetadata table) {
+      return lifecycle
+          .creation(name, vacancy, table)
+          .thenCompose(
+              change ->
+                  AddedSnapshots.check(context, UUID.fromString(table.uuid()), commit, (_, _) -> {})
+                      .thenCompose(_ -> submit(name, change, sender)));
+    }
+
+    @Override
+    public boolean isRuledOutBy(Head head) {
+      return false;
+    }
+
+    @Override
+    public boolean wasMadeOn(Head head, Head.Table table) {
+      return sender.hasCreated(head, table.uuid());
+    }
+
+    @Override
+    public CompletableFuture<ApiResponse> respond(Head head) {
+      return created(name, head, sender);
+    }
   }
 
   private CompletableFuture<ApiResponse> create(
       TableName name, Change.Create change, Sender sender) {
-    return commits
-        .submit(name, change.withRequestId(sender.requestId()))
-        .thenCompose(head -> created(name, head, sender));
+    return submit(name, change, sender).thenCompose(head -> created(name, head, sender));
+  }
+
+  private CompletableFuture<Head> submit(TableName name, Change.Create change, Sender sender) {
+    return commits.submit(name, change.withRequestId(sender.changeId()));
   }
 
   private CompletableFuture<ApiResponse> created(TableName name, Head head, Sender sender) {
-    if (!sender.mayHaveCreated(head, visible(name, head).uuid())) {
+    if (!sender.hasCreated(head, visible(name, head).uuid())) {
       throw Refusals.noSuchTable(name);
     }
     return namespaces.ensure(name.namespace()).thenCompose(_ -> respond(name, head));

@@ -114,6 +114,11 @@ final class UnseenRows {
                     : commit.addedSnapshots().size() == 1 ? verdicts.getFirst() : Verdict.REFUSE);
   }
 
+  /** Whether the verdict on this commit can ever be {@link Verdict#COMMIT_AS_OF_LOAD}. */
+  static boolean mayLeaveLaterFiles(OutsideCommit commit, @Nullable LoadToken load) {
+    return load != null && commit.addedSnapshots().stream().anyMatch(UnseenRows::isDelete);
+  }
+
   /** A conflict makes the engine try again, by when a report that was slow has arrived. */
   static FirthException refusal(TableName name, @Nullable LoadToken load) {
     String advice =

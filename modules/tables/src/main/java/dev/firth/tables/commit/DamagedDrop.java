@@ -26,8 +26,10 @@ final class DamagedDrop {
   private final TableName name;
   private final UUID uuid;
   private final boolean purgeAsked;
+  private final String changeId;
 
-  DamagedDrop(Context context, TableRef table, boolean purge) {
+  DamagedDrop(Context context, TableRef table, boolean purge, String changeId) {
+    this.changeId = changeId;
     this.context = context;
     this.name = table.name();
     this.uuid = table.uuid();
@@ -81,7 +83,8 @@ final class DamagedDrop {
     Uploads uploads =
         new Uploads(context.root(), head.counter() + 1, context.loop().random().nextLong(), false);
     Draft.Next next =
-        new Draft(name, head, null, uploads, context.loop().wallMs()).dropUnread(table, purge);
+        new Draft(name, head, null, uploads, context.loop().wallMs())
+            .dropUnread(table, purge, changeId);
     return storage
         .putAll(next.uploads())
         .thenCompose(_ -> storage.swap(Keys.head(name), stored.etag(), next.bytes()))

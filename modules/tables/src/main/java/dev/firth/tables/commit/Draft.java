@@ -138,8 +138,9 @@ final class Draft {
   }
 
   /** The next head, without a table whose files cannot be read. */
-  Next dropUnread(Head.Table stored, boolean purge) {
+  Next dropUnread(Head.Table stored, boolean purge, String changeId) {
     drop(new TableRef(stored.uuid(), name), stored.progress(), false, purge);
+    applied = applied.with(changeId, nowMs);
     return next(false, List.of());
   }
 
@@ -190,15 +191,19 @@ final class Draft {
   }
 
   private boolean once(Change.Once once, Runnable change) {
-    if (applied.has(WITHDRAWN + once.id())) {
-      throw new FirthException(ErrorCode.CONFLICT, "The commit has already been refused");
-    }
+    requireNotWithdrawn(once.id());
     if (once.isMadeIn(applied)) {
       return false;
     }
     change.run();
     applied = applied.with(once.id(), nowMs);
     return true;
+  }
+
+  private void requireNotWithdrawn(String id) {
+    if (applied.has(WITHDRAWN + id)) {
+      throw new FirthException(ErrorCode.CONFLICT, "The commit has already been refused");
+    }
   }
 
   private boolean withdraw(Change.Once once) {
@@ -220,6 +225,12 @@ final class Draft {
     Metadata metadata = Metadata.parse(create.metadata().getBytes(UTF_8));
     if (table != null && table.uuid().equals(metadata.uuid())) {
       return false;
+    }
+    if (create.requestId() instanceof String id) {
+      requireNotWithdrawn(id);
+      if (applied.has(id)) {
+        return false;
+      }
     }
     if (last.view() != null) {
       throw Refusals.takenByView(name);

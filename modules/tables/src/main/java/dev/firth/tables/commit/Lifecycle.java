@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
-import dev.firth.tables.Evidence;
 import dev.firth.tables.Head;
 import dev.firth.tables.Owners;
 import dev.firth.tables.head.StoredHead;
@@ -130,71 +129,46 @@ public final class Lifecycle {
   }
 
   /**
-   * Drops whichever table has the name. A client that has given up may have dropped the table
-   * through another node and made a new one, so a request that may be that old is refused.
+   * Drops a table. When this succeeds, no node acknowledges another write to it.
    *
+   * @param only the table that is meant, or null for whichever has the name. A client that has
+   *     given up may have dropped that through another node and made a new one, so a request that
+   *     may be that old is refused.
+   * @param purge whether to delete its files after the grace period
    * @param abandoned whether the client has hung up
    * @param requestId makes a repeat of the drop succeed, and change nothing
    */
   public CompletableFuture<Void> drop(
-      TableName name, boolean purge, BooleanSupplier abandoned, @Nullable String requestId) {
+      TableName name,
+      @Nullable UUID only,
+      boolean purge,
+      BooleanSupplier abandoned,
+      @Nullable String requestId) {
     long startMs = context.loop().nowMs();
     return context
         .heads()
         .head(name)
         .thenCompose(
             head -> {
-              if (requestId != null && head.applied().has(requestId)) {
-                return finishDrop(name, head).thenAccept(_ -> {});
-              }
-              Head.Table table = droppable(head, purge).orElse(null);
-              if (table == null) {
-                // The retry of a drop that failed halfway finishes it.
-                return finishDrop(name, head)
-                    .thenCompose(_ -> failedFuture(Refusals.noSuchTable(name)));
+              Change.Once once = Change.Once.after(head, context.loop(), requestId);
+              UUID table =
+                  droppable(head, purge)
+                      .map(Head.Table::uuid)
+                      .filter(found -> only == null || only.equals(found))
+                      .orElse(null);
+              if (table == null || head.applied().has(once.id())) {
+                return confirmDrop(name, head, once, only, purge);
               }
               long waitedMs = context.loop().nowMs() - startMs;
-              if (waitedMs > Timeouts.SILENT_MS || mayBeGivenUp(abandoned, startMs)) {
+              if ((only == null && waitedMs > Timeouts.SILENT_MS)
+                  || mayBeGivenUp(abandoned, startMs)) {
                 throw new FirthException(
                     ErrorCode.UNAVAILABLE,
                     "The drop was held up, and %s may be another table by now. Send it again"
                         .formatted(name));
               }
-              return drop(
-                  name, Change.Once.after(head, context.loop(), requestId), table.uuid(), purge);
-            });
-  }
-
-  /**
-   * Drops this very table, and can be repeated. When this succeeds, no node acknowledges another
-   * write to it.
-   *
-   * @param purge whether to delete its files after the grace period
-   */
-  public CompletableFuture<Void> drop(TableRef table, boolean purge, BooleanSupplier abandoned) {
-    TableName name = table.name();
-    long startMs = context.loop().nowMs();
-    return context
-        .heads()
-        .head(name)
-        .thenCompose(
-            head -> {
-              if (droppable(head, purge)
-                  .filter(found -> found.uuid().equals(table.uuid()))
-                  .isPresent()) {
-                if (mayBeGivenUp(abandoned, startMs)) {
-                  throw new FirthException(
-                      ErrorCode.UNAVAILABLE, "The drop of " + name + " was held up. Send it again");
-                }
-                return drop(name, Change.Once.after(head, context.loop()), table.uuid(), purge);
-              }
-              boolean gone =
-                  (head.dropped() instanceof Head.Dropped last && last.uuid().equals(table.uuid()))
-                      ? !last.renamed()
-                      : Evidence.of(table).fits(head);
-              return gone
-                  ? finishDrop(name, head).thenAccept(_ -> {})
-                  : failedFuture(Refusals.noSuchTable(name));
+              return submitDrop(name, once, table, purge)
+                  .thenCompose(next -> confirmDrop(name, next, once, table, purge));
             });
   }
 
@@ -203,7 +177,7 @@ public final class Lifecycle {
     return purge ? head.visible() : head.listed();
   }
 
-  private CompletableFuture<Void> drop(
+  private CompletableFuture<Head> submitDrop(
       TableName name, Change.Once once, UUID table, boolean purge) {
     return commits
         .submit(name, new Change.Drop(once, table, purge))
@@ -211,9 +185,27 @@ public final class Lifecycle {
         .exceptionallyCompose(
             Futures.catching(
                 ErrorCode.INTERNAL,
-                _ -> new DamagedDrop(context, new TableRef(table, name), purge).run()))
-        .thenCompose(next -> finishDrop(name, next))
-        .thenAccept(_ -> {});
+                _ -> new DamagedDrop(context, new TableRef(table, name), purge, once.id()).run()));
+  }
+
+  /**
+   * A table also leaves its name by a rename, so the head must show the drop itself. Either way,
+   * this finishes a drop that failed halfway.
+   */
+  private CompletableFuture<Void> confirmDrop(
+      TableName name, Head head, Change.Once once, @Nullable UUID table, boolean purge) {
+    boolean dropped =
+        head.applied().has(once.id()) || (table != null && showsDrop(head, table, purge));
+    return finishDrop(name, head)
+        .thenCompose(_ -> dropped ? Futures.done() : failedFuture(Refusals.noSuchTable(name)));
+  }
+
+  /** A drop that has left the files does not answer for a purge. */
+  private static boolean showsDrop(Head head, UUID table, boolean purge) {
+    boolean tombstone =
+        head.dropped() instanceof Head.Dropped last && last.uuid().equals(table) && !last.renamed();
+    boolean dropping = head.visible(table).filter(found -> found.progress().dropping()).isPresent();
+    return head.purges().containsValue(table) || (!purge && (tombstone || dropping));
   }
 
   /** Does what is left of any drop that the head shows, and answers with the head after it. */
@@ -246,7 +238,9 @@ public final class Lifecycle {
             _ -> owners.stoppedByDamage(ref, table.progress().buckets(), table.committer()))
         .thenCompose(
             damaged ->
-                damaged ? new DamagedDrop(context, ref, false).run() : context.heads().head(name))
+                damaged
+                    ? new DamagedDrop(context, ref, false, context.loop().nonce()).run()
+                    : context.heads().head(name))
         .thenCompose(next -> saveRows(name, next, untilMs));
   }
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.MetadataUpdate;
@@ -63,6 +64,15 @@ public final class OutsideCommit {
   public boolean creates() {
     return request.requirements().stream()
         .anyMatch(UpdateRequirement.AssertTableDoesNotExist.class::isInstance);
+  }
+
+  /** Whether it requires a table with another UUID. */
+  public boolean requiresOtherTable(UUID table) {
+    return request.requirements().stream()
+        .anyMatch(
+            one ->
+                one instanceof UpdateRequirement.AssertTableUUID required
+                    && !required.uuid().equalsIgnoreCase(table.toString()));
   }
 
   /** Whether it requires the main branch to be elsewhere than at this snapshot. */
