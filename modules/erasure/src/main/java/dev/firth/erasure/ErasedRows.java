@@ -1,6 +1,10 @@
 package dev.firth.erasure;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.firth.compaction.ObstacleException;
+import dev.firth.rows.KafkaColumns;
 import dev.firth.rows.StreamLayout;
 import dev.firth.rows.WriteRules;
 import dev.firth.runtime.Batched;
@@ -13,6 +17,7 @@ import dev.firth.tables.manifest.Entry;
 import dev.firth.tables.manifest.SoundBounds;
 import dev.firth.tables.rules.StreamRules;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,12 +28,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +60,12 @@ final class ErasedRows {
   private final Schema columns;
   private final InclusiveMetricsEvaluator bounds;
 
-  /** The table's columns of rescued rows and fields, and which of their values may match. */
-  private final Map<Types.NestedField, Predicate<@Nullable Object>> rescued = new LinkedHashMap<>();
+  /** The columns that hold the originals of bad rows, and those that hold unknown fields. */
+  private final List<Types.NestedField> badRows;
 
-  /** By field ID, the condition's columns that senders fill, if the table has rescued bad rows. */
+  private final List<Types.NestedField> unknownFields;
+
+  /** By field ID, the condition's columns that senders fill, if the table has rescued anything. */
   private final Map<Integer, RescuedColumn> sent = new HashMap<>();
 
   ErasedRows(Definition table, List<Conditions.Term> terms, Erasure.Cut cut) {
@@ -91,16 +101,42 @@ final class ErasedRows {
         term ->
             tests.computeIfAbsent(term.fieldId(), id -> conditions.matcher(columns.findField(id))));
     this.bounds = new InclusiveMetricsEvaluator(columns, conditions.filter());
-    RescuedText text = new RescuedText(columns, table.schemas().values(), terms);
-    if (table.schema().findField(WriteRules.BAD_ROW_COLUMN) instanceof Types.NestedField rows) {
-      rescued.put(rows, text::mayMatch);
-      tests.keySet().stream()
-          .filter(this::isSent)
-          .forEach(id -> sent.put(id, RescuedColumn.of(table, columns.findField(id), terms)));
+    this.badRows = rescuedIn(table, WriteRules.BAD_ROW_COLUMN, Types.BinaryType.get());
+    this.unknownFields = rescuedIn(table, WriteRules.RESCUED_COLUMN, Types.StringType.get());
+    if (rescues()) {
+      Set<Integer> own = filledByFirth(table);
+      tests.forEach(
+          (id, test) -> {
+            if (!own.contains(id)) {
+              sent.put(id, new RescuedColumn(table, columns.findField(id), terms, test));
+            }
+          });
     }
-    if (table.schema().findField(WriteRules.RESCUED_COLUMN) instanceof Types.NestedField fields) {
-      rescued.put(fields, text::mayHaveField);
-    }
+  }
+
+  /** A column keeps what was rescued into it when it is renamed or dropped. */
+  private static List<Types.NestedField> rescuedIn(Definition table, String name, Type type) {
+    return StreamLayout.everNamed(name, table.schemas().values()).stream()
+        .filter(column -> column.type().equals(type))
+        .toList();
+  }
+
+  /** Their values are never in doubt, since they do not come from a row's fields. */
+  private static Set<Integer> filledByFirth(Definition table) {
+    boolean kafka = WriteRules.of(table.properties()).producersChooseBuckets();
+    return Stream.of(
+            List.of(StreamLayout.BUCKET_COLUMN, StreamLayout.OFFSET_COLUMN),
+            List.of(
+                WriteRules.BAD_ROW_COLUMN, WriteRules.BAD_REASON_COLUMN, WriteRules.RESCUED_COLUMN),
+            kafka ? KafkaColumns.ALL : List.<String>of())
+        .flatMap(Collection::stream)
+        .flatMap(name -> StreamLayout.everNamed(name, table.schemas().values()).stream())
+        .map(Types.NestedField::fieldId)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean rescues() {
+    return !badRows.isEmpty() || !unknownFields.isEmpty();
   }
 
   /**
@@ -114,11 +150,13 @@ final class ErasedRows {
         && storage.key(uri).isPresent()) {
       return true;
     }
-    for (Types.NestedField column : rescued.keySet()) {
-      if (new InclusiveMetricsEvaluator(new Schema(column), Expressions.notNull(column.name()))
-          .eval(live.file())) {
-        return true;
-      }
+    if (Stream.concat(badRows.stream(), unknownFields.stream())
+        .anyMatch(
+            column ->
+                new InclusiveMetricsEvaluator(
+                        new Schema(column), Expressions.notNull(column.name()))
+                    .eval(live.file()))) {
+      return true;
     }
     Entry entry = new Entry(0, live.sequence(), live.sequence(), live.file());
     return bounds.eval(
@@ -148,70 +186,85 @@ final class ErasedRows {
   /** Whether a file whose rows have these values may have {@link #doubtfulIn doubtful} ones. */
   boolean mayDoubt(Map<Integer, Object> constants) {
     Map<Integer, Object> read = new HashMap<>(constants);
-    read.values().removeIf(RescuedText::isPlaceholder);
     read.keySet().removeAll(sent.keySet());
-    return !rescued.isEmpty() && mayHave(read);
+    return rescues() && mayHave(read);
   }
 
   /** The rescued rows that meet the condition, or may do so by a value that could not be read. */
   CompletableFuture<BitSet> doubtfulIn(ParquetObject file, long sequence) {
     BitSet found = new BitSet();
-    if (rescued.isEmpty()) {
-      return CompletableFuture.completedFuture(found);
+    return Batched.each(badRows, 1, column -> doubtfulBadRows(file, column).thenAccept(found::or))
+        .thenCompose(
+            _ ->
+                Batched.each(
+                    unknownFields,
+                    1,
+                    column -> doubtfulByFields(file, column).thenAccept(found::or)))
+        .thenCompose(
+            _ -> found.isEmpty() ? completedFuture(found) : beforeCut(file, found, sequence));
+  }
+
+  /** The bad rows that no term of the condition is proven to rule out. */
+  private CompletableFuture<BitSet> doubtfulBadRows(ParquetObject file, Types.NestedField column) {
+    CompletableFuture<BitSet> left = selectRescued(file, column, file.positions(), (_, _) -> true);
+    for (int id : tests.keySet()) {
+      left = left.thenCompose(rows -> notRuledOut(file, column, id, rows));
     }
-    CompletableFuture<BitSet> doubtful =
-        Batched.each(
-                rescued.entrySet(),
-                1,
-                column ->
-                    file.scan(
-                        new Schema(column.getKey()),
-                        mapping,
-                        column.getKey().fieldId(),
-                        file.positions(),
-                        (text, at) -> found.set(at, found.get(at) || column.getValue().test(text))))
-            .thenApply(_ -> found);
+    return left;
+  }
+
+  private CompletableFuture<BitSet> notRuledOut(
+      ParquetObject file, Types.NestedField originals, int fieldId, BitSet rows) {
+    Predicate<@Nullable Object> test = requireNonNull(tests.get(fieldId));
+    BitSet read = new BitSet();
+    BiPredicate<@Nullable Object, Integer> matches =
+        (value, position) -> {
+          read.set(position, !RescuedColumn.isPlaceholder(value));
+          return test.test(value);
+        };
+    return select(file, fieldId, rows, matches)
+        .thenCompose(
+            matching ->
+                sent.get(fieldId) instanceof RescuedColumn column
+                    ? selectRescued(
+                        file,
+                        originals,
+                        rows,
+                        (text, at) -> matching.get(at) || !column.isRuledOutBy(text, read.get(at)))
+                    : completedFuture(matching));
+  }
+
+  /** The rows whose unknown fields may fill a column of the condition that came later. */
+  private CompletableFuture<BitSet> doubtfulByFields(ParquetObject file, Types.NestedField column) {
+    CompletableFuture<BitSet> left =
+        selectRescued(
+            file,
+            column,
+            file.positions(),
+            (fields, _) -> sent.values().stream().anyMatch(one -> one.mayBeAmong(fields)));
     for (var test : tests.entrySet()) {
       BiPredicate<@Nullable Object, Integer> passes =
           (value, _) ->
-              (RescuedText.isPlaceholder(value) && isSent(test.getKey()))
-                  || test.getValue().test(value);
-      doubtful = doubtful.thenCompose(rows -> selectAsSent(file, test.getKey(), rows, passes));
+              (value == null && sent.containsKey(test.getKey())) || test.getValue().test(value);
+      left = left.thenCompose(rows -> select(file, test.getKey(), rows, passes));
     }
-    return doubtful.thenCompose(positions -> beforeCut(file, positions, sequence));
+    return left;
   }
 
-  /** As {@link #select}, but a bad row also passes if it may have been sent with another value. */
-  private CompletableFuture<BitSet> selectAsSent(
+  /** Those of the positions at which a column of rescued data has a value that passes a test. */
+  private CompletableFuture<BitSet> selectRescued(
       ParquetObject file,
-      int fieldId,
+      Types.NestedField column,
       BitSet positions,
-      BiPredicate<@Nullable Object, Integer> test) {
-    if (!(sent.get(fieldId) instanceof RescuedColumn column)) {
-      return select(file, fieldId, positions, test);
-    }
-    Types.NestedField originals = table.schema().findField(WriteRules.BAD_ROW_COLUMN);
-    Map<Integer, @Nullable Object> stored = new HashMap<>();
-    BiPredicate<@Nullable Object, Integer> note =
-        (value, position) -> {
-          stored.put(position, column.isKey() ? value : null);
-          return test.test(value, position);
-        };
-    return select(file, fieldId, positions, note)
-        .thenCompose(
-            passed ->
-                file.scan(
-                        new Schema(originals),
-                        mapping,
-                        originals.fieldId(),
-                        positions,
-                        (text, at) ->
-                            passed.set(at, passed.get(at) || column.mayHide(text, stored.get(at))))
-                    .thenApply(_ -> passed));
-  }
-
-  private boolean isSent(int fieldId) {
-    return !StreamLayout.isPosition(columns.findField(fieldId));
+      BiPredicate<Object, Integer> test) {
+    BitSet passed = new BitSet();
+    return file.scan(
+            new Schema(column),
+            mapping,
+            column.fieldId(),
+            positions,
+            (value, at) -> passed.set(at, value != null && test.test(value, at)))
+        .thenApply(_ -> passed);
   }
 
   /**
@@ -222,7 +275,7 @@ final class ErasedRows {
   CompletableFuture<BitSet> positionsIn(
       ParquetObject file, Map<Integer, Object> constants, long sequence) {
     CompletableFuture<BitSet> matching =
-        CompletableFuture.completedFuture(mayHave(constants) ? file.positions() : new BitSet());
+        completedFuture(mayHave(constants) ? file.positions() : new BitSet());
     for (var test : tests.entrySet()) {
       if (!constants.containsKey(test.getKey())) {
         matching =
@@ -238,7 +291,7 @@ final class ErasedRows {
   /** After a doubling, bucket b + N goes on from the offset at which b ended. */
   private CompletableFuture<BitSet> beforeCut(ParquetObject file, BitSet positions, long sequence) {
     if (sequence <= cutSequence || ends.isEmpty()) {
-      return CompletableFuture.completedFuture(positions);
+      return completedFuture(positions);
     }
     int bucketId = columns.findField(StreamLayout.BUCKET_COLUMN).fieldId();
     int offsetId = columns.findField(StreamLayout.OFFSET_COLUMN).fieldId();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** One table's {@link Erasure} records on the store. */
 final class ErasureRecords {
@@ -87,8 +88,27 @@ final class ErasureRecords {
                     .findAny());
   }
 
+  /** An object that is deleted later must be waited for too. */
+  CompletableFuture<Void> forgetCleared(String id) {
+    String key = witnesses + id + CLEARED;
+    return timeOf(key)
+        .thenCompose(
+            known -> known.isEmpty() ? Futures.done() : context.storage().delete(List.of(key)));
+  }
+
+  /** The objects of one kind that an erasure waits for in a stage. */
+  AwaitedKeys awaited(String id, String kind, Erasure.Stage stage) {
+    long expiredMs = stage.expired() == null ? 0 : stage.expired().storeMs();
+    return new AwaitedKeys(context.storage(), witnesses + id + "~" + kind + "-" + expiredMs);
+  }
+
   CompletableFuture<Void> deleteLeftovers(String id) {
-    return context.storage().delete(List.of(witnesses + id, witnesses + id + CLEARED));
+    return context
+        .storage()
+        .list(witnesses + id + "~")
+        .thenApply(
+            found -> Stream.concat(Stream.of(witnesses + id), found.stream().map(Listed::key)))
+        .thenCompose(keys -> context.storage().delete(keys.toList()));
   }
 
   /** The records that changed last, the latest first. */

@@ -10,6 +10,7 @@ import dev.firth.compaction.ObstacleException;
 import dev.firth.compaction.Pace;
 import dev.firth.erasure.Erasure.Report;
 import dev.firth.erasure.Erasure.Stage;
+import dev.firth.runtime.Batched;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.store.StoreClock;
@@ -21,7 +22,6 @@ import dev.firth.tables.iceberg.Keys;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +43,11 @@ import org.slf4j.LoggerFactory;
 final class ErasureRun {
   private static final Logger LOG = LoggerFactory.getLogger(ErasureRun.class);
   private static final long REPORT_MS = 2_000;
+  private static final String LOGS = "logs";
+  private static final String NOTES = "notes";
+
+  /** Most segments are gone after so many looks. Only those that stay are worth reading. */
+  private static final int LOOKS_BEFORE_READING = 2;
 
   /** A store gives times in whole seconds, and a reading of its clock is a lower bound. */
   private static final long STORE_CLOCK_ERROR_MS = 2_000;
@@ -67,13 +72,18 @@ final class ErasureRun {
   private long reportedMs = Long.MIN_VALUE;
 
   /** The log segments and letters that were there at the first look in the current stage. */
-  private @Nullable Set<String> awaitedLogs;
+  private AwaitedKeys awaitedLogs;
 
-  /** Likewise, the open imports. */
+  /** Those of them that have been read, and may have some of the table's rows. */
+  private final Set<String> logsWithRows = new HashSet<>();
+
+  private int looksAtLogs;
+
+  /** The imports that were open at this node's first look in the current stage. */
   private @Nullable Set<String> awaitedImports;
 
   /** The collector's notes that may have had values in their paths when the last file had gone. */
-  private @Nullable Set<String> awaitedNotes;
+  private AwaitedKeys awaitedNotes;
 
   /** Listed once, so that what a busy table puts later does not keep the erasure waiting. */
   private @Nullable Set<String> datedAhead;
@@ -94,6 +104,8 @@ final class ErasureRun {
     this.id = id;
     this.rewriting = rewriting;
     this.wanted = wanted;
+    this.awaitedLogs = records.awaited(id, LOGS, stage);
+    this.awaitedNotes = records.awaited(id, NOTES, stage);
   }
 
   /** Takes steps until the erasure is closed or no longer this node's, and then runs the task. */
@@ -132,9 +144,10 @@ final class ErasureRun {
     if (!stage.equals(erasure.stage())) {
       stage = erasure.stage();
       stageSeenMs = context.loop().nowMs();
-      awaitedLogs = null;
+      awaitedLogs = records.awaited(id, LOGS, stage);
+      looksAtLogs = 0;
       awaitedImports = null;
-      awaitedNotes = null;
+      awaitedNotes = records.awaited(id, NOTES, stage);
       datedAhead = null;
       memory = new ErasurePass.Memory();
     }
@@ -171,7 +184,8 @@ final class ErasureRun {
           stage.expiring(new Erasure.Clean(sealed, context.loop().wallMs())),
           "The current version no longer has the rows");
     }
-    Set<String> imports = stillThere(awaitedImports, version.openImports());
+    Set<String> imports = new TreeSet<>(version.openImports());
+    imports.retainAll(requireNonNullElse(awaitedImports, imports));
     awaitedImports = imports;
     ErasurePass pass = new ErasurePass(tools, id, version, rows(erasure, version), memory);
     return pass.run(this::goOn)
@@ -303,37 +317,49 @@ final class ErasureRun {
         () ->
             remnants
                 .search()
-                .thenCompose(left -> left.isPresent() ? completedFuture(left) : notesLeft(remnants))
+                .thenCompose(
+                    left ->
+                        left.isPresent()
+                            ? records.forgetCleared(id).thenApply(_ -> left)
+                            : notesLeft(remnants))
                 .thenCompose(
                     left ->
                         left.isPresent()
                             ? waitFor(
                                 left.get(),
                                 Math.max(Pace.SHORTEST_MS, context.pace().sweepMs() / 4))
-                            : finish(version)));
+                            : finishOnceUnread(version)));
   }
 
   private CompletableFuture<Optional<Report>> notesLeft(ErasureOrphanScan remnants) {
-    return remnants
-        .notesWithValues()
+    return awaitedNotes
+        .stillThere(remnants::notesWithValues)
         .thenApply(
-            keys -> {
-              Set<String> left = stillThere(awaitedNotes, keys);
-              awaitedNotes = left;
-              return left.isEmpty()
-                  ? Optional.empty()
-                  : Optional.of(Report.of("Waiting for the lists of deleted files to be deleted"));
-            });
+            left ->
+                left.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(
+                        Report.of("Waiting for the lists of deleted files to be deleted")));
+  }
+
+  /** The store's clock counts too, since a node that has just taken over has timed nothing. */
+  private CompletableFuture<Long> finishOnceUnread(Version version) {
+    long expiredMs = requireNonNull(stage.expired()).storeMs();
+    return new StoreClock(context.loop(), context.storage())
+        .read()
+        .thenApply(storeMs -> Math.max(storeMs - expiredMs, context.loop().nowMs() - stageSeenMs))
+        .thenCompose(
+            passedMs ->
+                passedMs >= FOLLOWED_MS
+                    ? finish(version)
+                    : waitFor(
+                        Report.of(
+                            "Waiting for the rows that were read ahead for followers to be dropped"),
+                        FOLLOWED_MS - passedMs));
   }
 
   /** The index of manifests is only a cache, and has the paths of some files. */
   private CompletableFuture<Long> finish(Version version) {
-    long leftMs = stageSeenMs + FOLLOWED_MS - context.loop().nowMs();
-    if (leftMs > 0) {
-      return waitFor(
-          Report.of("Waiting for the rows that were read ahead for followers to be dropped"),
-          leftMs);
-    }
     return context
         .storage()
         .delete(List.of(ManifestIndex.key(version.table())))
@@ -341,7 +367,10 @@ final class ErasureRun {
             _ ->
                 tools
                     .others()
-                    .redactImports(table, () -> current().thenApply(Version::openImports)))
+                    .redactImports(
+                        table,
+                        () -> current().thenApply(Version::openImports),
+                        tools.history()::liveTables))
         .thenCompose(_ -> refuseOldVersions())
         .thenCompose(
             _ ->
@@ -364,25 +393,17 @@ final class ErasureRun {
             });
   }
 
-  /** Those of the awaited that are present. At the first look, all that are present. */
-  private static Set<String> stillThere(@Nullable Set<String> awaited, Collection<String> present) {
-    Set<String> left = new TreeSet<>(present);
-    left.retainAll(requireNonNullElse(awaited, left));
-    return left;
-  }
-
-  /** Goes on once all the segments and letters of this stage's first look have been deleted. */
+  /**
+   * Goes on once the segments and letters of this stage's first look have been deleted, but for
+   * those without the table's rows. A table that cannot commit keeps its segments for hours.
+   */
   private CompletableFuture<Long> afterLogs(Supplier<CompletableFuture<Long>> next) {
-    if (awaitedLogs != null && awaitedLogs.isEmpty()) {
-      return next.get();
-    }
-    return tools
-        .others()
-        .logs()
+    return awaitedLogs
+        .stillThere(tools.others()::logs)
         .thenCompose(
-            keys -> {
-              Set<String> left = stillThere(awaitedLogs, keys);
-              awaitedLogs = left;
+            left -> ++looksAtLogs > LOOKS_BEFORE_READING ? withRows(left) : completedFuture(left))
+        .thenCompose(
+            left -> {
               if (left.isEmpty()) {
                 return next.get();
               }
@@ -390,6 +411,19 @@ final class ErasureRun {
               return waitFor(
                   Report.of("Waiting for the nodes' logs to be committed and deleted"),
                   context.pace().glanceMs());
+            });
+  }
+
+  private CompletableFuture<Set<String>> withRows(Set<String> logs) {
+    return Batched.filter(
+            logs.stream().filter(key -> !logsWithRows.contains(key)).toList(),
+            Batched.FILES,
+            key -> tools.others().mayHaveRows(key, table))
+        .thenApply(
+            found -> {
+              logsWithRows.addAll(found);
+              logs.retainAll(logsWithRows);
+              return logs;
             });
   }
 

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -29,6 +30,9 @@ public final class Erasures {
     /** The keys of all nodes' log segments and letters. Each is deleted once it is not needed. */
     CompletableFuture<List<String>> logs();
 
+    /** False only if one of those objects is known to have none of a table's rows. */
+    CompletableFuture<Boolean> mayHaveRows(String key, TableRef table);
+
     /**
      * Asks the nodes to delete the segments that a slow copy of a put has stored again after their
      * deletion. Unasked, they look for those only every ten minutes.
@@ -37,7 +41,9 @@ public final class Erasures {
 
     /** Removes the text of inputs from the records of a table's closed imports. */
     CompletableFuture<Void> redactImports(
-        TableRef table, Supplier<CompletableFuture<List<String>>> openImports);
+        TableRef table,
+        Supplier<CompletableFuture<List<String>>> openImports,
+        Supplier<CompletableFuture<Set<UUID>>> liveTables);
   }
 
   private record Running(Set<String> ids, Gate rewriting) {}

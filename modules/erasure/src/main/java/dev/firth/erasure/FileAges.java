@@ -7,6 +7,7 @@ import dev.firth.compaction.Context;
 import dev.firth.compaction.FailedCompactionFiles;
 import dev.firth.compaction.Merger;
 import dev.firth.compaction.ObstacleException;
+import dev.firth.rows.StreamLayout;
 import dev.firth.rows.WriteRules;
 import dev.firth.runtime.Batched;
 import dev.firth.runtime.Futures;
@@ -18,7 +19,6 @@ import dev.firth.tables.iceberg.Definition;
 import dev.firth.tables.rules.UpkeepRules.MaxAge;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
@@ -46,9 +46,7 @@ final class FileAges {
       DataFile file = live.file();
       // The column may have been renamed or dropped since.
       boolean mayHaveFillers =
-          table.schemas().values().stream()
-                  .map(schema -> schema.asStruct().field(WriteRules.BAD_REASON_COLUMN))
-                  .filter(Objects::nonNull)
+          StreamLayout.everNamed(WriteRules.BAD_REASON_COLUMN, table.schemas().values()).stream()
                   .anyMatch(
                       reason ->
                           file.nullValueCounts().getOrDefault(reason.fieldId(), 0L)

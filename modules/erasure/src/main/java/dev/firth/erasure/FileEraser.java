@@ -203,7 +203,7 @@ final class FileEraser {
     long count = doubtful.stream().filter(row -> !erased.get(row) && !deleted.get(row)).count();
     if (count > 0) {
       throw new ObstacleException(
-          "%s has %d rescued row(s) that may match by a value that could not be read. Look at their _bad_row or _rescued, and delete them. An erasure of '_bad_reason is not null' takes all bad rows"
+          "%s has %d rescued row(s) that are not proven to be another's. Look at their _bad_row or _rescued, and delete them. An erasure of '_bad_reason is not null' takes all bad rows, and one by _bucket and _offset takes any row"
               .formatted(data.location(), count));
     }
   }

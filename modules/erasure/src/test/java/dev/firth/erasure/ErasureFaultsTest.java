@@ -257,6 +257,28 @@ class ErasureFaultsTest {
     assertThat(engine.numbers()).containsExactly(0, 2);
   }
 
+  /** Each segment outlasts two changes of the node that runs the erasure. */
+  @Test
+  void itEndsThoughItsNodeChangesSoonerThanALogIsDeleted() throws IOException {
+    engine.table().newAppend().appendFile(engine.upload("a", 3)).commit();
+    node.logs.addAll(List.of("first", "second"));
+    call(node, "PUT", "e", ROBOT_1);
+
+    for (int i = 0; i < 100 && !state().equals("erased"); i++) {
+      node.logs.add("segment-" + i);
+      node.loop.advance(15_000);
+      node.tending = false;
+      node.loop.advance(60_000);
+      node.logs.removeFirst();
+      node.tending = true;
+    }
+
+    assertThat(state()).isEqualTo("erased");
+    node.loop.advance(GRACE_MS);
+    assertThat(node.loop.await(node.storage.list("records/")))
+        .noneMatch(one -> one.key().contains("/_expiries/"));
+  }
+
   private void duringAPassThatFindsNothing(Runnable commit) throws IOException {
     appendWithoutBounds(engine.upload("first", 1));
     CompletableFuture<Void> reading = new CompletableFuture<>();

@@ -33,6 +33,7 @@ import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.data.parquet.GenericParquetReaders;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.parquet.Parquet;
@@ -133,7 +134,7 @@ class ErasureTest {
     call("PUT", "e", "{'where': ['note=" + SECRET + "']}");
     node.loop.advance(5 * GRACE_MS);
 
-    assertThat(call("GET", "e", "").path("obstacles").toString()).contains("1 rescued row");
+    assertThat(call("GET", "e", "").path("obstacles").toString()).contains("2 rescued row");
   }
 
   @Test
@@ -191,18 +192,70 @@ class ErasureTest {
   }
 
   @Test
-  void rescuedRowsThatCannotMatchStayAndAreNoObstacle() {
+  void badRowsThatAreProvenToBeOthersStayAndAreNoObstacle() {
     Engine engine = new Engine(node, "firth.bad-rows", "rescue");
-    node.write(OneNode.SELF, "{'n': 5,, 'robot': 17}");
     node.writeId = "9:7";
-    node.write(OneNode.SELF, "{'n': 5,, 'robot': 18}\n{'n': 1,, 'robot': 9}\n\u00011");
+    node.write(OneNode.SELF, "{'n': 'five', 'robot': 17}\n{'n': 'five', 'robot': 0}");
     node.write(
         OneNode.SELF, "{'n': 1, 'robot': 2, 'ts': 'soon'}\n{'n': 3, 'robot': 1, 'ts': 'soon'}");
 
     call("PUT", "e", "{'where': ['robot=1']}");
 
     assertThat(awaitState("e", "erased").path("rows").asLong()).isEqualTo(1);
-    assertThat(engine.rows()).hasSize(5);
+    assertThat(engine.rows()).hasSize(3);
+  }
+
+  /** None of these spells the value that the erasure names. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'n': 9,, 'robot': 9, 'note': 'Qu\\u0061y'} | note=Quay
+          {'robot': 9, 'note': 'Qua                  | note=Quay
+          {'robot': 9, 'ntoe': 'Kay'}                | note=Quay
+          {'n': 9,, 'robot': 2e1}                    | robot=20
+          {'robot': '0x14'}                          | robot=20
+          {'robot': 9, 'n': 'x', 'robot': 2e1}       | robot=20
+          """)
+  void everyBadRowThatIsNotProvenToBeAnothersIsNamed(String line, String condition) {
+    var _ = new Engine(node, "firth.bad-rows", "rescue");
+    node.writeId = "9:7";
+    node.write(OneNode.SELF, line);
+
+    call("PUT", "e", "{'where': ['" + condition + "']}");
+    node.loop.advance(5 * GRACE_MS);
+
+    assertThat(call("GET", "e", "").path("obstacles").toString()).contains("rescued row");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"_bad_row, true", "_bad_row, false", "_rescued, true", "_rescued, false"})
+  void soIsOneWhoseColumnHasBeenRenamedOrDropped(String column, boolean renamed) {
+    Engine engine = new Engine(node, "firth.bad-rows", "rescue", "firth.unknown-fields", "rescue");
+    String comma = column.equals("_bad_row") ? "," : "";
+    node.write(OneNode.SELF, "{'robot': 1,%s 'mail': '%s'}".formatted(comma, SECRET));
+    UpdateSchema change = engine.table().updateSchema().addColumn("mail", Types.StringType.get());
+    (renamed ? change.renameColumn(column, "earlier") : change.deleteColumn(column)).commit();
+
+    call("PUT", "e", "{'where': ['mail=" + SECRET + "']}");
+    node.loop.advance(5 * GRACE_MS);
+
+    assertThat(call("GET", "e", "").path("obstacles").toString()).contains("1 rescued row");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'mail': 'Qu\\u0061y'", "'e-mail': 'Quay'", "'to': [{'at': 'QUAY 4'}]"})
+  void soIsAnUnknownFieldThatIsEscapedOrHasAnotherName(String field) {
+    Engine engine = new Engine(node, "firth.unknown-fields", "rescue");
+    node.write(OneNode.SELF, "{'robot': 1, " + field + "}");
+    engine.table().updateSchema().addColumn("mail", Types.StringType.get()).commit();
+
+    call("PUT", "e", "{'where': ['mail=Quay']}");
+    node.loop.advance(5 * GRACE_MS);
+
+    assertThat(call("GET", "e", "").path("obstacles").toString()).contains("1 rescued row");
   }
 
   @Test

@@ -44,6 +44,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -66,6 +68,9 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   final Upkeep upkeep;
   long storeClockAheadMs;
   long flushedBytes;
+
+  /** While this is false, the node gives up its upkeep, and forgets how far it had got. */
+  boolean tending = true;
 
   /** Releases up to 0.5.0 did not store when rows were logged. */
   boolean storesTimes = true;
@@ -235,11 +240,18 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   }
 
   @Override
+  public CompletableFuture<Boolean> mayHaveRows(String key, TableRef table) {
+    return completedFuture(true);
+  }
+
+  @Override
   public void sweepLogs() {}
 
   @Override
   public CompletableFuture<Void> redactImports(
-      TableRef table, Supplier<CompletableFuture<List<String>>> openImports) {
+      TableRef table,
+      Supplier<CompletableFuture<List<String>>> openImports,
+      Supplier<CompletableFuture<Set<UUID>>> liveTables) {
     return Futures.done();
   }
 
@@ -284,7 +296,7 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
 
   @Override
   public boolean tends(String name) {
-    return true;
+    return tending;
   }
 
   @Override

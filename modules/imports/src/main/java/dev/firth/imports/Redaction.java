@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * One erasure's removal of what a table's closed imports quote from their inputs: failures, bad
  * rows and paths. None of those can be tested against a condition, so all go.
  *
- * <p>It lists the objects themselves, and spares those of open imports and of other tables. So a
- * damaged record neither hides one nor stops the erasure.
+ * <p>It lists the objects themselves, and spares only those of open imports and of other tables
+ * that exist. So neither a damaged record nor a change of name hides one.
  */
 public final class Redaction {
   private static final String REMOVED = "(removed by an erasure)";
@@ -49,6 +50,7 @@ public final class Redaction {
   private final Amendments amendments;
   private final TableRef table;
   private final Supplier<CompletableFuture<List<String>>> openImports;
+  private final Supplier<CompletableFuture<Set<UUID>>> liveTables;
   private final List<String> failures = new ArrayList<>();
   private final List<String> badRows = new ArrayList<>();
   private final List<String> hashedPages = new ArrayList<>();
@@ -59,12 +61,16 @@ public final class Redaction {
   /** Plans with equal inputs share their pages, so one can be both spent and spared. */
   private final Set<String> sparedPages = new HashSet<>();
 
-  /** {@code openImports} reads the table's head, and answers with their IDs. */
+  /**
+   * {@code openImports} reads the table's head, and answers with their IDs. {@code liveTables}
+   * reads all heads.
+   */
   public Redaction(
       Loop loop,
       Storage storage,
       TableRef table,
-      Supplier<CompletableFuture<List<String>>> openImports) {
+      Supplier<CompletableFuture<List<String>>> openImports,
+      Supplier<CompletableFuture<Set<UUID>>> liveTables) {
     this.loop = loop;
     this.storage = storage;
     this.clock = new StoreClock(loop, storage);
@@ -73,6 +79,7 @@ public final class Redaction {
     this.amendments = new Amendments(storage, pages);
     this.table = table;
     this.openImports = openImports;
+    this.liveTables = liveTables;
   }
 
   /** The plans are listed last, so they include the plan of each object that was found. */
@@ -116,14 +123,23 @@ public final class Redaction {
         .toList();
   }
 
+  /** The heads are read last, so they have the table of each import that has been settled. */
   private CompletableFuture<Void> judgePlans() {
     return Futures.both(
         records.settledIds().thenApply(Set::copyOf),
         storage.list(Records.PLANS),
-        (settled, plans) -> Batched.each(plans, Batched.FILES, listed -> judge(listed, settled)));
+        (settled, plans) ->
+            plans.isEmpty()
+                ? Futures.done()
+                : liveTables
+                    .get()
+                    .thenCompose(
+                        live ->
+                            Batched.each(
+                                plans, Batched.FILES, listed -> judge(listed, settled, live))));
   }
 
-  private CompletableFuture<Void> judge(Listed listed, Set<String> settled) {
+  private CompletableFuture<Void> judge(Listed listed, Set<String> settled, Set<UUID> live) {
     String id = listed.key().substring(Records.PLANS.length());
     if (!judgedPlans.add(id) && settled.contains(id)) {
       return Futures.done();
@@ -133,25 +149,34 @@ public final class Redaction {
             .plan(id)
             .thenCompose(
                 plan ->
-                    isSpent(plan, listed, settled.contains(id))
+                    (settled.contains(id) ? isNoOtherTables(plan, live) : isAbandoned(plan, listed))
                         .thenCompose(spent -> spent ? spend(plan) : spare(plan))),
         Futures::done);
   }
 
-  /** Without an outcome, the head's silence counts only once the import must have been opened. */
-  private CompletableFuture<Boolean> isSpent(Plan plan, Listed listed, boolean settled) {
+  /**
+   * A name proves nothing, as the table may have had any. An import that was aborted before it made
+   * its table, and one of a table that this has replaced, have UUIDs that no table has.
+   */
+  private CompletableFuture<Boolean> isNoOtherTables(Plan plan, Set<UUID> live) {
+    return records
+        .outcome(plan.id())
+        .thenApply(
+            found ->
+                found
+                    .map(outcome -> outcome.mark().table())
+                    .filter(uuid -> !uuid.equals(table.uuid()) && live.contains(uuid))
+                    .isEmpty())
+        .exceptionallyCompose(Futures.catching(DamagedException.class, _ -> completedFuture(true)));
+  }
+
+  /**
+   * Without an outcome, the head's silence counts only once the import must have been opened. A
+   * table is not renamed before all its imports are settled, so another name is another table.
+   */
+  private CompletableFuture<Boolean> isAbandoned(Plan plan, Listed listed) {
     if (!plan.request().tableName().equals(table.name())) {
-      // The table may have had that name. It was not renamed before all its imports were settled.
-      return !settled
-          ? completedFuture(false)
-          : records
-              .outcome(plan.id())
-              .thenApply(
-                  found -> found.filter(o -> o.mark().table().equals(table.uuid())).isPresent())
-              .exceptionallyCompose(
-                  Futures.catching(DamagedException.class, _ -> completedFuture(false)));
-    } else if (settled) {
-      return completedFuture(true);
+      return completedFuture(false);
     }
     return Futures.both(
         records.hasParts(plan),

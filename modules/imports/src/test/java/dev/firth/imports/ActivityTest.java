@@ -10,6 +10,7 @@ import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -97,17 +98,23 @@ class ActivityTest {
     node.ask("PUT night/parts/1/failure", Map.of("message", "'Quay Street' is not a number"));
     node.ask("POST night/abort");
 
-    erase("another.table");
+    erase("another.table", UUID.fromString(node.table("GET").at("/metadata/table-uuid").asText()));
     assertThat(shown("error").toString()).contains("Quay Street");
 
     erase(shown("table").asText());
     assertThat(shown("error").isNull()).isTrue();
   }
 
-  private void erase(String table) {
+  private void erase(String table, UUID... live) {
     TableRef later = new TableRef(new UUID(1, 1), TableName.parse(table));
     jobs.loop.await(
-        new Redaction(jobs.loop, node.storage, later, () -> completedFuture(List.of())).run());
+        new Redaction(
+                jobs.loop,
+                node.storage,
+                later,
+                () -> completedFuture(List.of()),
+                () -> completedFuture(Set.of(live)))
+            .run());
   }
 
   private JsonNode shown(String field) {

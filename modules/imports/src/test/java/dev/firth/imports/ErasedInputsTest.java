@@ -13,6 +13,7 @@ import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,6 +82,25 @@ class ErasedInputsTest {
   }
 
   @Test
+  void neitherDoesOneOfATableThatIsGoneWhateverItsNameWas() {
+    jobs.prepare("earlier", SECRET, "mon");
+    node.ask("POST earlier/commit");
+    node.table("DELETE");
+    jobs.create("");
+    TableRef renamed = new TableRef(table().uuid(), TableName.parse("fleet.current"));
+    assertThat(node.rename("history", "current")).isEmpty();
+    assertThat(holders()).isNotEmpty();
+
+    Storage storage = new Storage(jobs.loop, jobs.store);
+    jobs.loop.await(
+        new Redaction(
+                jobs.loop, storage, renamed, () -> completedFuture(List.of()), this::liveTables)
+            .run());
+
+    assertThat(holders()).isEmpty();
+  }
+
+  @Test
   void neitherDoesOneOfAnImportUnderAFormerName() {
     jobs.prepare("done", SECRET, "mon");
     setARowAside("done");
@@ -96,7 +116,8 @@ class ErasedInputsTest {
                 jobs.loop,
                 new Storage(jobs.loop, jobs.store),
                 renamed,
-                () -> completedFuture(List.of()))
+                () -> completedFuture(List.of()),
+                this::liveTables)
             .run());
 
     assertThat(holders()).isEmpty();
@@ -206,7 +227,13 @@ class ErasedInputsTest {
 
   private CompletableFuture<Void> startErasing(Store store, String... open) {
     Storage storage = new Storage(jobs.loop, store);
-    return new Redaction(jobs.loop, storage, table(), () -> completedFuture(List.of(open))).run();
+    return new Redaction(
+            jobs.loop, storage, table(), () -> completedFuture(List.of(open)), this::liveTables)
+        .run();
+  }
+
+  private CompletableFuture<Set<UUID>> liveTables() {
+    return node.tables.erasures().liveTables();
   }
 
   private TableRef table() {

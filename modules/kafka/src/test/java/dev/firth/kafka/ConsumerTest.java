@@ -4,6 +4,8 @@ import static dev.firth.kafka.Consumers.take;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.runtime.Json;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Instant;
@@ -60,6 +62,36 @@ class ConsumerTest {
       producer.send(new ProducerRecord<>(topic, value)).get();
       try (var consumer = Consumers.of(topic, own.config())) {
         assertThat(Consumers.take(consumer, 1).getFirst().value()).isEqualTo(value);
+      }
+    }
+  }
+
+  @Test
+  void aRescuedRecordKeepsItsValueWhenThatColumnIsRenamed() throws Exception {
+    String topic = "test.renamed";
+    try (KafkaCluster own = new KafkaCluster(1);
+        var producer =
+            new KafkaProducer<>(own.config(), new StringSerializer(), new StringSerializer())) {
+      own.createTable(
+          topic, "n int", Map.of("firth.bucketing", "producer", "firth.bad-rows", "rescue"));
+      producer.send(new ProducerRecord<>(topic, "torn")).get();
+      String path = "/iceberg/v1/namespaces/test/tables/renamed";
+      JsonNode table = Json.MAPPER.readTree(own.send("GET", path, "")).path("metadata");
+      String schema = table.path("schemas").path(table.path("schemas").size() - 1).toString();
+      own.send(
+          "POST",
+          path,
+          """
+          {"requirements": [], "updates": [
+            {"action": "add-schema", "schema": %s},
+            {"action": "set-current-schema", "schema-id": -1}]}"""
+              .formatted(schema.replace("_bad_row", "earlier")));
+      assertThat(own.send("GET", path, "")).contains("earlier");
+      producer.send(new ProducerRecord<>(topic, "also torn")).get();
+      try (var consumer = Consumers.of(topic, own.config())) {
+        assertThat(Consumers.take(consumer, 2))
+            .extracting(record -> record.value())
+            .containsExactly("torn", "also torn");
       }
     }
   }

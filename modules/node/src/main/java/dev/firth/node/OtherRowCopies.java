@@ -5,6 +5,7 @@ import static java.util.function.Predicate.not;
 import dev.firth.cluster.checkpoint.Checkpointer;
 import dev.firth.cluster.log.DeadLog;
 import dev.firth.cluster.log.Segment;
+import dev.firth.cluster.log.SegmentSearch;
 import dev.firth.cluster.routing.Letterbox;
 import dev.firth.erasure.Erasures;
 import dev.firth.imports.Redaction;
@@ -16,6 +17,8 @@ import dev.firth.tables.Membership;
 import dev.firth.tables.Peer;
 import dev.firth.wire.TableRef;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -38,6 +41,13 @@ record OtherRowCopies(Loop loop, Storage storage, Membership nodes, Peers peers)
   }
 
   @Override
+  public CompletableFuture<Boolean> mayHaveRows(String key, TableRef table) {
+    return key.startsWith(Segment.PREFIX)
+        ? SegmentSearch.mayHaveRows(storage, key, table.uuid())
+        : CompletableFuture.completedFuture(true);
+  }
+
+  @Override
   public void sweepLogs() {
     for (Peer node : nodes.members()) {
       var _ = peers.call(node.url(), Checkpointer.SWEEP_LOG, new byte[0], CALL_MS);
@@ -46,7 +56,9 @@ record OtherRowCopies(Loop loop, Storage storage, Membership nodes, Peers peers)
 
   @Override
   public CompletableFuture<Void> redactImports(
-      TableRef table, Supplier<CompletableFuture<List<String>>> openImports) {
-    return new Redaction(loop, storage, table, openImports).run();
+      TableRef table,
+      Supplier<CompletableFuture<List<String>>> openImports,
+      Supplier<CompletableFuture<Set<UUID>>> liveTables) {
+    return new Redaction(loop, storage, table, openImports, liveTables).run();
   }
 }

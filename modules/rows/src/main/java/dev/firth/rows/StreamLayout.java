@@ -129,6 +129,17 @@ public record StreamLayout(
     return leaves;
   }
 
+  /** The top-level columns that have had a name in any of a table's schemas, each once. */
+  public static List<NestedField> everNamed(String name, Collection<Schema> schemas) {
+    Map<Integer, NestedField> byId = new TreeMap<>();
+    for (Schema schema : schemas) {
+      if (schema.asStruct().field(name) instanceof NestedField column) {
+        byId.put(column.fieldId(), column);
+      }
+    }
+    return List.copyOf(byId.values());
+  }
+
   /** About what these schemas take in memory while they are in use. */
   public static long memoryBytes(Collection<Schema> schemas) {
     long bytes = 0;

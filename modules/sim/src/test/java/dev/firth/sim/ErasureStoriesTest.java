@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows are erased from a table that takes streams and is compacted, while nodes fail. */
 @Tag("slow")
@@ -64,9 +63,6 @@ class ErasureStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Tables share log segments, and an erasure waits until all older ones are gone",
-      withExceptions = AssertionError.class)
   void anErasureEndsThoughAnotherTableCannotCommit() {
     begin(1);
     Stream other = story.another("other");

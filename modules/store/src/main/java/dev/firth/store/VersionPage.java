@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public record VersionPage(long firstReplacedMs, @Nullable Cursor next) {
   public static final VersionPage NONE = new VersionPage(Long.MAX_VALUE, null);
 
-  /** The entry after which a search goes on, and when that entry was written. */
+  /**
+   * The entry after which a search goes on, and when it replaced the next, or 0 if that is unknown.
+   */
   public record Cursor(String key, String versionId, long modifiedMs) {}
 }

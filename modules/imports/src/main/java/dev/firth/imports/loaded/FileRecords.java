@@ -17,6 +17,7 @@ import dev.firth.tables.iceberg.Keys;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -161,7 +162,7 @@ public final class FileRecords {
   }
 
   /**
-   * Stores each record again. Those of releases up to 0.5.0 name the first and last path of each
+   * Stores again the records of releases up to 0.5.0. They name the first and last path of each
    * run, which reading drops. A corrupt record is deleted.
    */
   public CompletableFuture<Void> forgetNames() {
@@ -180,10 +181,14 @@ public final class FileRecords {
                 found.isEmpty()
                     ? Futures.done()
                     : parse(key, found.get())
-                        .thenCompose(
-                            record -> storage.touch(key, Checksums.add(Json.write(record)))))
+                        .thenCompose(record -> putIfChanged(key, found.get(), record)))
         .exceptionallyCompose(
             Futures.catching(DamagedException.class, _ -> storage.delete(List.of(key))));
+  }
+
+  private CompletableFuture<Void> putIfChanged(String key, Blob stored, FileRecord record) {
+    byte[] bytes = Checksums.add(Json.write(record));
+    return Arrays.equals(bytes, stored.bytes()) ? Futures.done() : storage.touch(key, bytes);
   }
 
   private String rebuiltKey(Imported head) {

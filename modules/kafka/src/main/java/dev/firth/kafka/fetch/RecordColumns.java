@@ -34,10 +34,12 @@ final class RecordColumns {
   private final int bucketKey;
   private final int key;
   private final int value;
-  private final int badRow;
   private final int timestamp;
   private final int headers;
   private final int tombstone;
+
+  /** Those that hold bad records' values. One keeps the earlier ones when it is renamed. */
+  private final int[] badRows;
 
   RecordColumns(StreamTable table) {
     this.table = table;
@@ -52,8 +54,11 @@ final class RecordColumns {
     timestamp = produced ? row.indexOf(KafkaColumns.TIMESTAMP) : -1;
     headers = produced ? row.indexOf(KafkaColumns.HEADERS) : -1;
     tombstone = produced ? row.indexOf(KafkaColumns.TOMBSTONE) : -1;
-    int rescued = produced ? row.indexOf(WriteRules.BAD_ROW_COLUMN) : -1;
-    badRow = rescued >= 0 && isBytes(row.children[rescued]) ? rescued : -1;
+    badRows =
+        StreamLayout.everNamed(WriteRules.BAD_ROW_COLUMN, layout.schemas().values()).stream()
+            .mapToInt(column -> row.indexOf(column.fieldId()))
+            .filter(column -> produced && column >= 0 && isBytes(row.children[column]))
+            .toArray();
   }
 
   /** The record's own timestamp, or else the time at which its row was logged. */
@@ -83,7 +88,7 @@ final class RecordColumns {
         at >= 0
             && key == bucketKey
             && RowBytes.count(rows, at) == 0
-            && find(rows, rowAt, badRow) >= 0;
+            && findBadRow(rows, rowAt) >= 0;
     return standsIn ? -1 : at;
   }
 
@@ -95,7 +100,7 @@ final class RecordColumns {
   /** The value as its producer sent it, if the row keeps that. */
   @Nullable ByteBuffer keptValue(ByteBuffer rows, int rowAt) {
     int at = find(rows, rowAt, value);
-    return bytes(rows, at >= 0 ? at : find(rows, rowAt, badRow));
+    return bytes(rows, at >= 0 ? at : findBadRow(rows, rowAt));
   }
 
   Header[] headers(ByteBuffer rows, int rowAt) {
@@ -114,6 +119,14 @@ final class RecordColumns {
       at = RowBytes.skip(pair, rows, at);
     }
     return found;
+  }
+
+  private int findBadRow(ByteBuffer rows, int rowAt) {
+    int at = -1;
+    for (int column : badRows) {
+      at = Math.max(at, find(rows, rowAt, column));
+    }
+    return at;
   }
 
   private int find(ByteBuffer rows, int rowAt, int column) {

@@ -65,14 +65,19 @@ record Versions(
             });
   }
 
-  /** A key's entries come newest first, so each old version follows the one that replaced it. */
+  /**
+   * A key's entries come newest first, so each old version follows the one that replaced it. But
+   * while versioning is suspended, each put or delete takes the place of the entry whose ID is
+   * {@code null}. Its time proves nothing, and the version behind it counts from its own.
+   */
   private static VersionPage page(Xml result, long previousMs) {
     long firstReplacedMs = Long.MAX_VALUE;
     for (Xml entry : result.all("Version", "DeleteMarker")) {
+      long ownMs = Instant.parse(entry.text("LastModified")).toEpochMilli();
       if (entry.name().equals("Version") && !entry.text("IsLatest").equals("true")) {
-        firstReplacedMs = Math.min(firstReplacedMs, previousMs);
+        firstReplacedMs = Math.min(firstReplacedMs, Math.max(ownMs, previousMs));
       }
-      previousMs = Instant.parse(entry.text("LastModified")).toEpochMilli();
+      previousMs = entry.text("VersionId").equals("null") ? 0 : ownMs;
     }
     if (!result.text("IsTruncated").equals("true")) {
       return new VersionPage(firstReplacedMs, null);

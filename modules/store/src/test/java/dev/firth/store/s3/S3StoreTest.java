@@ -335,6 +335,20 @@ class S3StoreTest {
     assertThat(queries.getLast()).contains("key-marker=p/b", "version-id-marker=v2");
   }
 
+  /** While versioning is suspended, each put or delete renews the time of that entry. */
+  @Test
+  void datesAnOldVersionByItsOwnTimeIfItsSuccessorHasNoId() {
+    String entry =
+        "<%s><VersionId>%s</VersionId><IsLatest>%s</IsLatest><LastModified>1970-01-01T00:00:0%dZ</LastModified></%1$s>";
+    for (String successor : List.of("Version", "DeleteMarker")) {
+      String entries =
+          entry.formatted(successor, "null", true, 9) + entry.formatted("Version", "v1", false, 2);
+      script.add(new Canned(200, "<ListVersionsResult>" + entries + "</ListVersionsResult>"));
+
+      assertThat(store.listVersions(null).join().firstReplacedMs()).isEqualTo(2_000);
+    }
+  }
+
   private S3Store open() {
     return new S3Store(
         settings("s3://lake/p", URI.create("http://127.0.0.1:" + server.getAddress().getPort())));

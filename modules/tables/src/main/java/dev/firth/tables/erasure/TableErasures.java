@@ -17,15 +17,18 @@ import dev.firth.tables.head.Heads;
 import dev.firth.tables.history.Thinner;
 import dev.firth.tables.iceberg.Ancestry;
 import dev.firth.tables.iceberg.Definition;
+import dev.firth.tables.iceberg.Keys;
 import dev.firth.tables.iceberg.Metadata;
 import dev.firth.tables.iceberg.Snap;
 import dev.firth.tables.rules.Expiry;
 import dev.firth.tables.rules.Gap;
 import dev.firth.tables.rules.HistoryCut;
 import dev.firth.wire.TableRef;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +132,16 @@ public final class TableErasures {
     return load(table)
         .thenCompose(found -> Reach.of(context, found.definition, found.table, found.history))
         .thenCompose(reach -> reach.unreached(uris));
+  }
+
+  /** The UUIDs of all the tables whose heads can be read. */
+  public CompletableFuture<Set<UUID>> liveTables() {
+    Set<UUID> found = new HashSet<>();
+    return context
+        .heads()
+        .listing()
+        .names(Keys.HEADS, head -> head.table() != null && found.add(head.table().uuid()))
+        .thenApply(_ -> found);
   }
 
   /** Empty if the table has no log, or needs no root. */
