@@ -60,6 +60,7 @@ final class StatusCommand implements Callable<Integer> {
     }
     return (outages(status)
             + damage(status)
+            + lateTables(status)
             + refusals(status)
             + nodes(status)
             + tables(status)
@@ -75,6 +76,18 @@ final class StatusCommand implements Callable<Integer> {
         status.damage(),
         status.damage().size(),
         d -> List.of(d.object(), requireNonNullElse(d.table(), "-"), d.node(), d.problem()));
+  }
+
+  private static String lateTables(ClusterStatus status) {
+    List<List<?>> rows = new ArrayList<>();
+    for (ClusterStatus.Table table : status.tables()) {
+      if (table.lateBecause() instanceof String reason) {
+        rows.add(
+            List.of(
+                table.name(), Units.seconds(table.oldestInvisibleMs()), Output.printable(reason)));
+      }
+    }
+    return columns(List.of("LATE TABLE", "FOR", "REASON"), rows, rows.size(), row -> row);
   }
 
   private static String outages(ClusterStatus status) {

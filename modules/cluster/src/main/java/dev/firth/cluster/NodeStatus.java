@@ -78,8 +78,17 @@ public record NodeStatus(
   /** What a table has waiting to be merged, and how many manifests may list more. */
   public record Compaction(String table, long files, long bytes, long unseenManifests) {}
 
-  /** A table of which this node owns some buckets. */
-  public record Table(String name, int buckets, long oldestInvisibleMs, List<Bucket> owned) {}
+  /**
+   * A table of which this node owns some buckets.
+   *
+   * @param lateBecause null unless its rows have missed their 10 s
+   */
+  public record Table(
+      String name,
+      int buckets,
+      long oldestInvisibleMs,
+      @Nullable String lateBecause,
+      List<Bucket> owned) {}
 
   /**
    * An object on the store that is not what it must be.

@@ -3,7 +3,10 @@ package dev.firth.store;
 /** What nodes may do only from some {@link Level} on, since earlier releases would misread it. */
 public enum Feature {
   /** A bucket's record may name a tail in a log that is not sealed, as a planned move leaves it. */
-  LIVE_TAILS(7);
+  LIVE_TAILS(7),
+
+  /** An offer of flushes may reach its committer in several calls. */
+  OFFERS_IN_PARTS(8);
 
   private final int level;
 

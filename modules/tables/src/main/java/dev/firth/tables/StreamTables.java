@@ -53,6 +53,9 @@ public interface StreamTables {
   CompletableFuture<Optional<StreamTable>> rescue(
       TableRef table, List<Flush> flushes, String incarnation, BucketLogs.Ends ends);
 
+  /** Says, for people, why the flushes that this node has on offer are in no version yet. */
+  String obstacle(TableRef table);
+
   /**
    * Completes once the head's mark has reached every head that this node has seen. Until then, the
    * store could lose such a head unnoticed, so a log must keep the rows that it has committed.

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -61,6 +62,9 @@ final class TestCluster {
 
   /** The calls that have been sent into cut links. A test may let them arrive. */
   final List<Supplier<?>> held = new ArrayList<>();
+
+  /** Given a call's operation, whether the call fails on its way. */
+  Predicate<String> losesCall = _ -> false;
 
   boolean linksCut;
   boolean closeFails;

@@ -28,6 +28,9 @@ import java.util.function.Function;
 
 /** One node's tables. Node 0 tends everything. */
 final class TestNode implements Peers, Owners {
+  /** As between real nodes. */
+  private static final int LARGEST_CALL_BYTES = 64 << 20;
+
   final Tables tables;
   final Storage storage;
   boolean paused;
@@ -87,6 +90,9 @@ final class TestNode implements Peers, Owners {
   public CompletableFuture<byte[]> call(
       String url, String operation, byte[] request, long timeoutMs) {
     TestNode peer = cluster.node(Integer.parseInt(url));
+    if (request.length > LARGEST_CALL_BYTES || cluster.losesCall.test(operation)) {
+      return failedFuture(new FirthException(ErrorCode.UNAVAILABLE, "The connection closed"));
+    }
     if (cluster.linksCut) {
       cluster.held.add(() -> peer.handlers.get(operation).apply(request));
     }

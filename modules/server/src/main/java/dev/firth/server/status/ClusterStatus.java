@@ -105,6 +105,7 @@ public record ClusterStatus(
    *
    * @param bucketCount 0 if no owner has answered
    * @param complete false if the rate and the lag are only lower bounds
+   * @param lateBecause what the oldest rows wait for, if they have missed their 10 s
    * @param buckets those whose owners have answered
    */
   public record Table(
@@ -113,6 +114,7 @@ public record ClusterStatus(
       boolean complete,
       long bytesPerSecond,
       long oldestInvisibleMs,
+      @Nullable String lateBecause,
       List<@Nullable Long> rateHistory,
       List<@Nullable Long> lagHistory,
       List<Bucket> buckets) {}

@@ -279,6 +279,7 @@ public final class ClusterSurvey {
         complete,
         load.bytesPerSecond(),
         load.lagMs(),
+        load.lateBecause(),
         chart.bytesPerSecond(),
         chart.lagMs(),
         buckets);

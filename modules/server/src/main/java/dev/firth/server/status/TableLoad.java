@@ -6,20 +6,37 @@ import dev.firth.cluster.NodeStatus;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What some nodes carry of a table.
  *
  * @param owned how many of its buckets they own
+ * @param lateBecause what the oldest rows wait for, if they have missed their 10 s
  */
-record TableLoad(String name, int bucketCount, int owned, long bytesPerSecond, long lagMs) {
+record TableLoad(
+    String name,
+    int bucketCount,
+    int owned,
+    long bytesPerSecond,
+    long lagMs,
+    @Nullable String lateBecause) {
   /** Half the promised 10 s. */
   static final long LAGGING_MS = 5_000;
+
+  TableLoad(String name, int bucketCount, int owned, long bytesPerSecond, long lagMs) {
+    this(name, bucketCount, owned, bytesPerSecond, lagMs, null);
+  }
 
   static TableLoad of(NodeStatus.Table table) {
     long rate = table.owned().stream().mapToLong(NodeStatus.Bucket::bytesPerSecond).sum();
     return new TableLoad(
-        table.name(), table.buckets(), table.owned().size(), rate, table.oldestInvisibleMs());
+        table.name(),
+        table.buckets(),
+        table.owned().size(),
+        rate,
+        table.oldestInvisibleMs(),
+        table.lateBecause());
   }
 
   static TableLoad none(String name) {
@@ -43,7 +60,7 @@ record TableLoad(String name, int bucketCount, int owned, long bytesPerSecond, l
   }
 
   TableLoad lagAlone() {
-    return new TableLoad(name, bucketCount, 0, 0, lagMs);
+    return new TableLoad(name, bucketCount, 0, 0, lagMs, lateBecause);
   }
 
   TableLoad plus(TableLoad other) {
@@ -52,6 +69,7 @@ record TableLoad(String name, int bucketCount, int owned, long bytesPerSecond, l
         Math.max(bucketCount, other.bucketCount),
         owned + other.owned,
         bytesPerSecond + other.bytesPerSecond,
-        Math.max(lagMs, other.lagMs));
+        Math.max(lagMs, other.lagMs),
+        lagMs >= other.lagMs ? lateBecause : other.lateBecause);
   }
 }

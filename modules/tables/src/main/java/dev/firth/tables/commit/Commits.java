@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Sends this node's changes to their tables' committers, and handles those that other nodes send
@@ -44,7 +45,25 @@ public final class Commits {
     this.peers = peers;
     this.calls = new Calls(context, peers);
     this.waits = new HeadWaits(context, peers, name -> of(name).local().watch());
-    calls.serve(Offer.OPERATION, request -> answer(Json.read(request, Offer.class)));
+    calls.serve(
+        Offer.OPERATION,
+        request -> {
+          Offer offer = Json.read(request, Offer.class);
+          return answer(offer.envelope(), () -> offer);
+        });
+    OfferParts parts = new OfferParts(loop);
+    calls.serve(
+        OfferParts.PART,
+        request -> {
+          parts.add(Json.read(request, OfferParts.Part.class));
+          return completedFuture(new byte[0]);
+        });
+    calls.serve(
+        OfferParts.ASK,
+        request -> {
+          OfferParts.Ask ask = Json.read(request, OfferParts.Ask.class);
+          return Futures.done().thenCompose(_ -> answer(ask.offer(), () -> parts.take(ask)));
+        });
     peers.listen(
         Offer.COPY, Offer.class, it -> of(it.table()).local().keep((Change.Flushes) it.change()));
     calls.serve(
@@ -120,6 +139,11 @@ public final class Commits {
     return first.stream().findAny();
   }
 
+  /** See {@link Committers#obstacle}. */
+  String obstacle(TableName name) {
+    return of(name).obstacle();
+  }
+
   public void forgetIdle() {
     tables.values().removeIf(table -> table.idleFor(IDLE_MS));
   }
@@ -128,7 +152,7 @@ public final class Commits {
     return tables.computeIfAbsent(name, _ -> new Committers(context, calls, name));
   }
 
-  private CompletableFuture<byte[]> answer(Offer offer) {
+  private CompletableFuture<byte[]> answer(Offer.Envelope offer, Supplier<Offer> contents) {
     Peer self = context.owners().self();
     if (!context.owners().reachesStore() || !self.id().equals(offer.to())) {
       return failedFuture(Refusals.outOfTouch());
@@ -136,8 +160,9 @@ public final class Commits {
     Committers committers = of(offer.table());
     CompletableFuture<Outcome> outcome = tickets.get(offer.ticket());
     if (outcome == null) {
-      outcome = committers.local().submit(offer);
-      if (offer.change() instanceof Change.Flushes) {
+      Offer whole = contents.get();
+      outcome = committers.local().submit(whole);
+      if (whole.change() instanceof Change.Flushes) {
         outcome = outcome.thenApply(Outcome::withoutSnapshots);
       }
       tickets.put(offer.ticket(), outcome);
@@ -149,11 +174,12 @@ public final class Commits {
       committers.refresh();
     }
     CompletableFuture<Offer.Reply> reply = new CompletableFuture<>();
+    Committer local = committers.local();
     Loop.Timer timer =
         loop.schedule(
             Timing.REPLY_MS,
-            () -> reply.complete(new Offer.Reply(null, committers.local().hasAReason())));
-    Futures.pipe(outcome.thenApply(done -> new Offer.Reply(done, false)), reply);
+            () -> reply.complete(new Offer.Reply(null, local.hasAReason(), local.activity())));
+    Futures.pipe(outcome.thenApply(done -> new Offer.Reply(done, false, null)), reply);
     return reply.whenComplete((_, _) -> timer.cancel()).thenApply(Json::write);
   }
 }

@@ -135,8 +135,21 @@ final class Committer {
     return !busy || loop.nowMs() - busySinceMs < lastVersionMs;
   }
 
+  boolean busy() {
+    return busy;
+  }
+
+  /** Says, for people, what this node is doing about the changes that wait here. */
+  String activity() {
+    return busy ? "is waiting for the store" : flushes.activity();
+  }
+
+  boolean idle() {
+    return !busy && size() == 0;
+  }
+
   boolean idleFor(long ms) {
-    return !busy && size() == 0 && loop.nowMs() - usedMs > ms;
+    return idle() && loop.nowMs() - usedMs > ms;
   }
 
   private int size() {

@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +49,9 @@ final class Committers {
 
   /** The stand-ins that this node has turned to since rows were last committed. */
   private final Set<Peer> turnedTo = new HashSet<>();
+
+  /** By name, what each committer has said or done since rows were last committed. */
+  private final Map<String, String> obstacles = new TreeMap<>();
 
   private long heardMs;
   private long refreshMs = Long.MIN_VALUE;
@@ -157,6 +162,7 @@ final class Committers {
     List<Long> offsets = head().visible().map(it -> it.progress().offsets()).orElse(List.of());
     if (!offsets.equals(stalledAt) || !owners.reachesStore()) {
       turnedTo.clear();
+      obstacles.clear();
       stalledAt = offsets;
       stalledSinceMs = loop.nowMs();
     }
@@ -171,6 +177,26 @@ final class Committers {
   /** Whether a committer has just said that it {@link Committer#hasAReason}. */
   boolean hasAReason(Peer node) {
     return loop.nowMs() < excusedUntilMs.getOrDefault(node, Long.MIN_VALUE);
+  }
+
+  void noteObstacle(Peer node, String activity) {
+    obstacles.put(node.name(), activity);
+  }
+
+  /** Says, for people, why the flushes that this node has on offer are in no version yet. */
+  String obstacle() {
+    if (!owners.reachesStore()) {
+      return owners.self().name() + " cannot reach the store";
+    }
+    Map<String, String> all = new TreeMap<>(obstacles);
+    if (!local.idle()) {
+      all.put(owners.self().name(), local.activity());
+    }
+    return all.isEmpty()
+        ? "No committer has answered"
+        : all.entrySet().stream()
+            .map(said -> "The committer " + said.getKey() + " " + said.getValue())
+            .collect(Collectors.joining(". "));
   }
 
   void noteStandIn(Peer node) {

@@ -105,7 +105,6 @@ final class Draft {
               listed(sign.table()).map(t -> t.recordSign(sign)).orElse(false);
           case Change.Hold hold -> listed(hold.table()).map(t -> t.hold(hold)).orElse(false);
           case Change.Mend mend -> find(mend.table()).map(t -> t.mend(mend)).orElse(false);
-          case Change.Claim claim -> find(claim.table()).isPresent();
           case Change.Fence fence -> fence(fence.table());
           case Change.Doubled doubled ->
               find(doubled.table()).map(t -> finishDoubling(t, doubled.buckets())).orElse(false);

@@ -31,10 +31,14 @@ record Offer(
    *
    * @param outcome null while the work goes on
    * @param hasAReason see {@link Committer#hasAReason}
+   * @param activity see {@link Committer#activity}
    */
-  record Reply(@Nullable Outcome outcome, boolean hasAReason) {}
+  record Reply(@Nullable Outcome outcome, boolean hasAReason, @Nullable String activity) {}
 
-  Offer with(Change other) {
-    return new Offer(ticket, to, table, other, urgent, counter, sentMs);
+  /** What a node needs to know an offer again. */
+  record Envelope(String ticket, String to, TableName table) {}
+
+  Envelope envelope() {
+    return new Envelope(ticket, to, table);
   }
 }

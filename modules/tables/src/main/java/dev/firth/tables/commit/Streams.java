@@ -105,6 +105,11 @@ public final class Streams implements StreamTables {
   }
 
   @Override
+  public String obstacle(TableRef table) {
+    return commits.obstacle(table.name());
+  }
+
+  @Override
   public CompletableFuture<Void> marked(TableRef table) {
     return heads.markSeen(table.name());
   }
