@@ -408,6 +408,7 @@ public final class Cluster implements Writes {
                 world.storage().level().highest()),
             new Lifetime(loop),
             loop,
+            world.clock(),
             world.storage(),
             world.peers(),
             world.allocator(),
@@ -419,10 +420,8 @@ public final class Cluster implements Writes {
     counters.add(Counters.Name.INCARNATIONS, 1);
     // This comes before the endings that drop its writes.
     context.life().onEnd(_ -> pastLives.inherit(current.status()));
-    Heartbeat heartbeat =
-        new Heartbeat(context, world.pulseLoop(), world.pulseStore(), world.clock());
-    return new Incarnation(
-        context, heartbeat, stalls, world.clock(), known, owners, world.upgrade(), settings);
+    Heartbeat heartbeat = new Heartbeat(context, world.pulseLoop(), world.pulseStore());
+    return new Incarnation(context, heartbeat, stalls, known, owners, world.upgrade(), settings);
   }
 
   private void join() {

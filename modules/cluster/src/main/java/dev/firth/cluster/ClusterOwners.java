@@ -46,7 +46,11 @@ final class ClusterOwners implements Owners {
         .locate(table, bucket)
         .thenApply(read -> read.record())
         .thenApply(
-            it -> new Located(requireNonNull(it.owner()).peer(), it.ids().through(), it.sinceMs()));
+            it ->
+                new Located(
+                    requireNonNull(it.owner()).peer(),
+                    it.ids().through(),
+                    current().context.clock().notBefore(it.since())));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.firth.cluster;
 
+import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
@@ -21,6 +22,7 @@ public record Context(
     Member self,
     Lifetime life,
     Loop loop,
+    ClusterClock clock,
     Storage storage,
     Peers peers,
     ByteBufAllocator allocator,
@@ -41,6 +43,7 @@ public record Context(
       Member self,
       Lifetime life,
       Loop loop,
+      ClusterClock clock,
       Storage storage,
       Peers peers,
       ByteBufAllocator allocator,
@@ -53,6 +56,7 @@ public record Context(
         self,
         life,
         loop,
+        clock,
         storage,
         peers,
         allocator,

@@ -2,6 +2,7 @@ package dev.firth.cluster;
 
 import dev.firth.cluster.ingest.Coordination;
 import dev.firth.cluster.ingest.Ingest;
+import dev.firth.cluster.time.ClusterClock;
 import dev.firth.ids.StoredWriteIds;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Loop;
@@ -48,6 +49,7 @@ public final class Fixtures {
         new Member(id, id, "http://" + id, "grpc://" + id, null, Level.ofThisRelease()),
         new Lifetime(loop),
         loop,
+        new ClusterClock(loop),
         new Storage(loop, store),
         peers,
         UnpooledByteBufAllocator.DEFAULT,

@@ -1,5 +1,6 @@
 package dev.firth.sim;
 
+import dev.firth.sim.faults.ClockFaults;
 import dev.firth.sim.faults.Faults;
 import dev.firth.sim.faults.Nemesis;
 import dev.firth.sim.faults.Nemesis.Trouble;
@@ -67,6 +68,9 @@ public final class Simulation {
   /** Whether writes have several keys. That is so for the seeds below 0. */
   private final boolean manyKeys;
 
+  /** Whether a storm also stops and steps clocks, which is so in two seeds of eleven. */
+  private final boolean upsetsClocks;
+
   private final Rig rig;
   private final Nemesis nemesis;
   private final Admin admin;
@@ -99,6 +103,7 @@ public final class Simulation {
     doubles = Boolean.getBoolean("firth.sim.double") || Math.floorMod(seed, 5) == 4;
     churns = Boolean.getBoolean("firth.sim.churn") || Math.floorMod(seed, 3) == 1;
     manyKeys = seed < 0;
+    upsetsClocks = Boolean.getBoolean("firth.sim.clocks") || Math.floorMod(seed, 11) >= 9;
     readerWaits = Math.floorMod(seed, 7) < 3;
     boolean cramped = weather == Weather.STORM && !busy && world.chance(0.15);
     Rig.Budgets budgets =
@@ -274,6 +279,9 @@ public final class Simulation {
     List<Trouble> kinds = nemesis.drawKinds();
     long meanGapMs = world.oneOf(1_500, 4_000, 8_000);
     rig.faults().noise(world.oneOf(0.0, 0.0, 0.02, 0.1), 2_000, Faults.UNTIL_HEALED);
+    if (upsetsClocks) {
+      new ClockFaults(rig).within(15_000);
+    }
     for (long endMs = world.nowMs() + world.between(15_000, 30_000); world.nowMs() < endMs; ) {
       world.run(world.between(0, 2 * meanGapMs));
       nemesis.cause(world.pick(kinds), world.between(300, world.oneOf(4_000, 15_000)));

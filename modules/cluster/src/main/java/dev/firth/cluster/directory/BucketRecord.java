@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.Records;
 import dev.firth.cluster.log.Tail;
+import dev.firth.cluster.time.ClockDate;
 import dev.firth.ids.IdSnapshot;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     gets no owner until the table's head has that many.
  * @param tails the rows below this epoch's start that the head may lack, in order
  * @param sinceMs a time of day before which no write of this epoch was acknowledged, or 0
+ * @param sinceEra that time's {@link ClockDate#era}
  */
 public record BucketRecord(
     int format,
@@ -36,7 +38,8 @@ public record BucketRecord(
     IdSnapshot ids,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int buckets,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Tail> tails,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long sinceMs) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long sinceMs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sinceEra) {
   public BucketRecord {
     tails = requireNonNullElse(tails, List.of());
     Records.checkFormat(format);
@@ -52,7 +55,11 @@ public record BucketRecord(
       boolean closed,
       IdSnapshot ids,
       int buckets) {
-    this(format, epoch, nonce, owner, closed, ids, buckets, List.of(), 0);
+    this(format, epoch, nonce, owner, closed, ids, buckets, List.of(), 0, null);
+  }
+
+  public ClockDate since() {
+    return new ClockDate(sinceMs, sinceEra);
   }
 
   /** The offset that the head had reached when this was written. */

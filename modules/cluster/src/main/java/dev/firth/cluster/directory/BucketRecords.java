@@ -5,6 +5,7 @@ import dev.firth.cluster.Member;
 import dev.firth.cluster.Records;
 import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.cluster.log.Tail;
+import dev.firth.cluster.time.ClockDate;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
@@ -211,7 +212,8 @@ public final class BucketRecords {
             old.ids(),
             old.buckets(),
             old.tails(),
-            old.sinceMs());
+            old.sinceMs(),
+            old.sinceEra());
     // One that is behind its mark has moved on since, or is named when its bucket is wanted.
     return context
         .storage()
@@ -239,7 +241,8 @@ public final class BucketRecords {
             IdSnapshot.EMPTY,
             bucket.splitUnder(),
             bucket.table().flusher().inherited().of(bucket.number()),
-            0);
+            0,
+            null);
     return new Read(bucket.table().known().ref(), bucket.number(), record, bucket.recordEtag());
   }
 
@@ -251,6 +254,7 @@ public final class BucketRecords {
       int buckets,
       List<Tail> tails) {
     long epoch = from.record().epoch() + 1;
+    ClockDate since = context.clock().date();
     BucketRecord next =
         new BucketRecord(
             format(),
@@ -261,7 +265,8 @@ public final class BucketRecords {
             ids,
             buckets,
             tails,
-            context.loop().wallMs());
+            since.ms(),
+            since.era());
     nonces.put(key(from.table(), from.bucket()), next.nonce());
     return context
         .storage()

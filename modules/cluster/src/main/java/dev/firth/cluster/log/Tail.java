@@ -1,7 +1,10 @@
 package dev.firth.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.cluster.Member;
+import dev.firth.cluster.time.ClockDate;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bucket's last rows in the log of an earlier owner, which the head lacked when the bucket
@@ -12,20 +15,35 @@ import java.util.List;
  * @param oldestMs the time of day at which the first was logged. It only tells when they are late.
  * @param ownedMs a time of day, after the last was logged, at which the bucket had not yet changed
  *     hands
+ * @param ownedEra that time's {@link ClockDate#era}
  */
-public record Tail(Member writer, long from, long to, long oldestMs, long ownedMs) {
+public record Tail(
+    Member writer,
+    long from,
+    long to,
+    long oldestMs,
+    long ownedMs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String ownedEra) {
+  public static Tail of(Member writer, long from, long to, long oldestMs, ClockDate owned) {
+    return new Tail(writer, from, to, oldestMs, owned.ms(), owned.era());
+  }
+
+  public ClockDate owned() {
+    return new ClockDate(ownedMs, ownedEra);
+  }
+
   /** What is left of these tails once the head has reached an offset. */
   public static List<Tail> beyond(List<Tail> tails, long committed) {
     return tails.stream()
         .filter(tail -> tail.to > Math.max(tail.from, committed))
         .map(
             tail ->
-                new Tail(
+                of(
                     tail.writer,
                     Math.max(tail.from, committed),
                     tail.to,
                     tail.oldestMs,
-                    tail.ownedMs))
+                    tail.owned()))
         .toList();
   }
 }

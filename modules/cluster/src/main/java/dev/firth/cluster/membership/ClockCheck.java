@@ -36,10 +36,10 @@ final class ClockCheck {
   /** The node that is asked. It stays the same until another answers sooner. */
   private @Nullable Member peer;
 
-  ClockCheck(Context context, Roster roster, ClusterClock clock, Predicate<Member> seemsWell) {
+  ClockCheck(Context context, Roster roster, Predicate<Member> seemsWell) {
     this.context = context;
     this.roster = roster;
-    this.clock = clock;
+    this.clock = context.clock();
     this.seemsWell = seemsWell;
     context.peers().serve(ASK, _ -> completedFuture(Json.write(clock.time())));
   }

@@ -31,8 +31,8 @@ public final class LogEnds implements LogGuard {
   /** Which heir is told. It is the next one whenever one fails to answer. */
   private int turn;
 
-  public LogEnds(Context context, Health health, Heartbeat heartbeat, ClusterClock clock) {
-    this.clock = clock;
+  public LogEnds(Context context, Health health, Heartbeat heartbeat) {
+    this.clock = context.clock();
     this.context = context;
     this.health = health;
     this.heartbeat = heartbeat;

@@ -13,6 +13,7 @@ import dev.firth.cluster.directory.Directory;
 import dev.firth.cluster.log.Tail;
 import dev.firth.cluster.placement.BucketLoad;
 import dev.firth.cluster.placement.Placement;
+import dev.firth.cluster.time.ClockDate;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.BucketLogs;
@@ -72,7 +73,7 @@ final class SealedLog {
   private final RecoveryQueue queue;
   private ReadAhead source;
   private ReadAhead.Contents contents;
-  private long rereadMs = Long.MIN_VALUE;
+  private long rereadAt = Long.MIN_VALUE;
   private int handingOn;
 
   /** When the last table's bundles were decided and its records read. */
@@ -153,15 +154,15 @@ final class SealedLog {
    * is of no use while they are all stuck.
    */
   private void maybeReadAgain() {
-    if (!phases.containsValue(Phase.FAILED) || context.loop().nowMs() < rereadMs) {
+    if (!phases.containsValue(Phase.FAILED) || context.loop().nowMs() < rereadAt) {
       return;
     }
-    rereadMs = Long.MAX_VALUE;
+    rereadAt = Long.MAX_VALUE;
     ReadAhead fresh = new ReadAhead(tools, others, dead);
     Futures.on(
         anyFailedIsPossible()
             .thenCompose(_ -> fresh.seal(contents.progress()))
-            .whenComplete((_, _) -> rereadMs = context.loop().nowMs() + Takeover.RETRY_MS),
+            .whenComplete((_, _) -> rereadAt = context.loop().nowMs() + Takeover.RETRY_MS),
         again -> {
           source = fresh;
           contents = again;
@@ -245,7 +246,7 @@ final class SealedLog {
     requireUnderWay();
     ReadAhead from = source;
     BucketRecords records = tools.directory().records();
-    long readMs = context.loop().wallMs();
+    ClockDate readAt = context.clock().date();
     CompletableFuture<List<Read>> reading =
         Futures.map(
             logged.entries().keySet(),
@@ -264,7 +265,7 @@ final class SealedLog {
                                     renew ->
                                         renew
                                             ? recover(logged)
-                                            : recover(table, begun, reads, readMs))));
+                                            : recover(table, begun, reads, readAt))));
   }
 
   /**
@@ -283,14 +284,14 @@ final class SealedLog {
         : context.streams().require(table.ref().name(), unmet).thenApply(_ -> true);
   }
 
-  /** The records were read after the seal, and no earlier than {@code readMs}. */
+  /** The records were read after the seal, and no earlier than {@code readAt}. */
   private CompletableFuture<Rescued> recover(
-      TableRecovery table, Rescue.Begun begun, List<Read> reads, long readMs) {
+      TableRecovery table, Rescue.Begun begun, List<Read> reads, ClockDate readAt) {
     List<Read> left = stillOwned(reads);
 
     Rescue.Records records =
         new Rescue.Records(
-            ends(table, begun.head().orElseThrow(), reads, readMs),
+            ends(table, begun.head().orElseThrow(), reads, readAt),
             reads.stream().flatMap(this::otherTails).toList());
     CompletableFuture<Optional<StreamTable>> rescued =
         tools.rescue().finish(source.log(), table.parts(), begun, records);
@@ -314,9 +315,9 @@ final class SealedLog {
    * repeats that one's word.
    */
   private BucketLogs.Ends ends(
-      TableRecovery table, StreamTable head, List<Read> reads, long readMs) {
+      TableRecovery table, StreamTable head, List<Read> reads, ClockDate readAt) {
     List<BucketLogs.End> ends = new ArrayList<>();
-    long throughMs = readMs;
+    long throughMs = context.clock().notBefore(readAt);
     for (Read read : reads) {
       if (read.record().ownedBy(dead)) {
         ends.add(new BucketLogs.End(read.bucket(), table.end(read)));
@@ -324,7 +325,7 @@ final class SealedLog {
       for (Tail tail : Tail.beyond(read.record().tails(), head.committed(read.bucket()))) {
         if (tail.writer().equals(dead)) {
           ends.add(new BucketLogs.End(read.bucket(), tail.to()));
-          throughMs = Math.min(throughMs, tail.ownedMs());
+          throughMs = Math.min(throughMs, context.clock().notBefore(tail.owned()));
         }
       }
     }
@@ -416,7 +417,7 @@ final class SealedLog {
             .filter(tools.health()::seemsWell)
             .orElseGet(() -> directory.place(read, head));
     List<Tail> tails =
-        table.tails(read, head.committed(read.bucket()), ids.through(), context.loop().wallMs());
+        table.tails(read, head.committed(read.bucket()), ids.through(), context.clock().date());
     return directory.records().handOver(read, next, ids, tails);
   }
 

@@ -14,6 +14,7 @@ import dev.firth.cluster.log.Entry;
 import dev.firth.cluster.log.Part;
 import dev.firth.cluster.log.Tail;
 import dev.firth.cluster.placement.BucketLoad;
+import dev.firth.cluster.time.ClockDate;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.ids.WriteIds;
 import dev.firth.runtime.Timing;
@@ -172,7 +173,7 @@ public record TableRecovery(
    *
    * @param end the offset after the bucket's last row in the log
    */
-  List<Tail> tails(BucketRecords.Read read, long committed, long end, long wallMs) {
+  List<Tail> tails(BucketRecords.Read read, long committed, long end, ClockDate owned) {
     List<Tail> tails = new ArrayList<>(Tail.beyond(read.record().tails(), committed));
     long from = Math.max(committed, read.record().ids().through());
     if (from < end) {
@@ -188,7 +189,7 @@ public record TableRecovery(
                       new IllegalStateException(
                           "The log lacks offset %d of %s".formatted(from, read)));
       tails.add(
-          new Tail(requireNonNull(read.record().owner()), from, end, first.loggedWallMs(), wallMs));
+          Tail.of(requireNonNull(read.record().owner()), from, end, first.loggedWallMs(), owned));
     }
     return tails;
   }

@@ -2,6 +2,7 @@ package dev.firth.cluster.time;
 
 import dev.firth.runtime.Loop;
 import java.util.Comparator;
+import java.util.Objects;
 
 /**
  * The time of day that all nodes share. Versions are cuts only as far as their owners agree on it,
@@ -53,6 +54,10 @@ public final class ClusterClock {
           : Math.max(afterMs, beforeMs - (baseMs - fromMs) / SLEW);
     }
 
+    boolean stepsBackAfter(long baseMs) {
+      return baseMs < fromMs && beforeMs - afterMs > MOST_SLEWED_MS;
+    }
+
     boolean overrules(Setting other) {
       return RANK.compare(this, other) > 0;
     }
@@ -65,11 +70,16 @@ public final class ClusterClock {
   private record State(long leadMs, Setting setting) {}
 
   private final Loop machine;
+
+  /** Stands for the origin until the clock has been set, as another process's may be far off. */
+  private final String ownOrigin;
+
   private volatile State state;
   private int slowAnswers;
 
   public ClusterClock(Loop machine) {
     this.machine = machine;
+    this.ownOrigin = Long.toHexString(machine.wallMs());
     this.state = unset(machine.wallMs() - machine.nowMs());
   }
 
@@ -81,6 +91,21 @@ public final class ClusterClock {
   public Time time() {
     State now = state;
     return new Time(machine.nowMs() + now.leadMs(), now.setting());
+  }
+
+  public ClockDate date() {
+    Time time = time();
+    Setting setting = time.setting();
+    String era =
+        (setting.number() == 0 ? ownOrigin : setting.origin())
+            + (setting.stepsBackAfter(time.baseMs()) ? "<" : "/")
+            + setting.number();
+    return new ClockDate(time.baseMs() + setting.offsetAt(time.baseMs()), era);
+  }
+
+  /** A time before which nothing has been dated since that reading, or 0 if there is no telling. */
+  public long notBefore(ClockDate earlier) {
+    return Objects.equals(earlier.era(), date().era()) ? earlier.ms() : 0;
   }
 
   /** How far the base is ahead of the monotonic clock. It rises when the base is found behind. */
@@ -126,9 +151,7 @@ public final class ClusterClock {
   /** Whether the time is about to be set back at one stroke. */
   public boolean stepsBackSoon() {
     Time now = time();
-    Setting setting = now.setting();
-    return now.baseMs() < setting.fromMs()
-        && setting.beforeMs() - setting.afterMs() > MOST_SLEWED_MS;
+    return now.setting().stepsBackAfter(now.baseMs());
   }
 
   /** Begins with a lead over the monotonic clock, before any peer is heard. */

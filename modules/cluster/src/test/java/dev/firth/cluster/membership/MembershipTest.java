@@ -6,7 +6,6 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.Fixtures;
 import dev.firth.cluster.Fixtures.HoldingStore;
 import dev.firth.cluster.Member;
-import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.runtime.Peers;
@@ -170,11 +169,10 @@ class MembershipTest {
     HoldingStore store = new HoldingStore(loop, behind, 200);
     String id = loop.nonce() + padding;
     Context context = Fixtures.context(loop, store, id, new DirectPeers("http://" + id));
-    Heartbeat heartbeat = new Heartbeat(context, loop, store, new ClusterClock(loop));
+    Heartbeat heartbeat = new Heartbeat(context, loop, store);
     Roster roster = new Roster(context);
     StoredRoster stored = new StoredRoster(context, roster, new NoUpgrade());
-    Health health =
-        new Health(context, roster, heartbeat, new StallMeter(loop, false), new ClusterClock(loop));
+    Health health = new Health(context, roster, heartbeat, new StallMeter(loop, false));
     context.life().every(100, () -> health.report(Progress.START, true, 0));
     return stored
         .open()

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds each version to its {@code firth.complete-through-ms}, by the times at which clients sent
- * their writes and were answered.
+ * their writes and were answered. However wrong the clocks are, a version must hold every write
+ * that was acknowledged before one of its own was sent.
  */
 final class CutChecker {
   private static final class Table {
@@ -47,6 +48,7 @@ final class CutChecker {
       world.fail("P5 cut", "a version is complete through " + throughMs + ", which is yet to come");
     }
     Table table = tables.computeIfAbsent(uuid, _ -> new Table());
+    Write firstLacked = null;
     for (int bucket = 0; bucket < buckets; bucket++) {
       History history = ledger.history(uuid, bucket);
       for (long row = table.seen.getOrDefault(bucket, 0L); row < history.rows.size(); row++) {
@@ -58,12 +60,20 @@ final class CutChecker {
           }
         } else if (write.acknowledged() && write.ackedWallMs < throughMs - clockErrorMs) {
           fail(throughMs, "lacks " + write + ", acknowledged at " + write.ackedWallMs);
+        } else if (write.acknowledged()
+            && (firstLacked == null || write.ackedWallMs < firstLacked.ackedWallMs)) {
+          firstLacked = write;
         }
       }
       table.seen.put(bucket, history.committed);
     }
     if (table.lastSent instanceof Write last && last.sentWallMs > throughMs + clockErrorMs) {
       fail(throughMs, "holds " + last + ", sent at " + last.sentWallMs);
+    }
+    if (table.lastSent instanceof Write last
+        && firstLacked != null
+        && firstLacked.ackedWallMs < last.sentWallMs) {
+      fail(throughMs, "holds " + last + ", and lacks the earlier " + firstLacked);
     }
   }
 

@@ -60,6 +60,18 @@ public final class Faults {
     repairAfter(ms, host::resume);
   }
 
+  /** Pauses a node together with all its clocks, as a hypervisor can. */
+  public void stopClocks(Host host, long ms) {
+    long fromMs = world.nowMs();
+    host.pause();
+    repairAfter(
+        ms,
+        () -> {
+          host.setAllClocksBack(world.nowMs() - fromMs);
+          host.resume();
+        });
+  }
+
   public void pause(Gate loop, long ms) {
     loop.pause();
     repairAfter(ms, loop::resume);
