@@ -7,6 +7,7 @@ import dev.firth.compaction.Compaction;
 import dev.firth.compaction.Context;
 import dev.firth.compaction.Merger;
 import dev.firth.compaction.ObstacleException;
+import dev.firth.runtime.Batched;
 import dev.firth.runtime.Futures;
 import dev.firth.tables.TableFiles;
 import dev.firth.tables.TableFiles.LiveFile;
@@ -99,17 +100,9 @@ final class ErasurePass {
         .deletes(version)
         .thenCompose(
             found -> {
-              if (found.stream()
-                  .anyMatch(
-                      entry ->
-                          entry.live()
-                              && entry.holdsValues()
-                              && !entry.isSpentEquality(version.manifests()))) {
-                throw new ObstacleException(
-                    "The table has equality deletes, which hold values. Have an engine rewrite its data files without them");
-              }
               deletes = found;
-              return next(goOn);
+              return Batched.each(found, FILES_AT_ONCE, this::requireNoValues)
+                  .thenCompose(_ -> next(goOn));
             })
         .thenCompose(
             ended ->
@@ -118,6 +111,24 @@ final class ErasurePass {
             (_, _) -> {
               small.abandon();
               large.abandon();
+            });
+  }
+
+  private CompletableFuture<Void> requireNoValues(DeleteEntry delete) {
+    if (!delete.live()
+        || delete.isSpentEquality(version.manifests())
+        || (delete.listsColumns() && !delete.holdsValues())
+        || memory.clean.contains(delete.uri())) {
+      return Futures.done();
+    }
+    return (delete.holdsValues() ? completedFuture(true) : tools.eraser().holdsValues(delete))
+        .thenAccept(
+            holds -> {
+              if (holds) {
+                throw new ObstacleException(
+                    "The table has equality deletes, or position deletes with rows, which hold values. Have an engine rewrite its data files without them");
+              }
+              memory.addFile(delete.uri());
             });
   }
 

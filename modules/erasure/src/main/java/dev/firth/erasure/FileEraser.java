@@ -108,6 +108,17 @@ final class FileEraser {
                     .thenApply(positions -> !positions.isEmpty()));
   }
 
+  /** Whether a file of position deletes has more than their paths and positions. */
+  CompletableFuture<Boolean> holdsValues(DeleteEntry delete) {
+    return ParquetObject.use(
+        sourceOfDeletes,
+        delete.uri(),
+        delete.bytes(),
+        file ->
+            completedFuture(
+                file.schema().getFirst().getNum_children() > POSITIONS.columns().size()));
+  }
+
   <T> CompletableFuture<T> open(
       RemovedFiles.File file, Function<ParquetObject, CompletableFuture<T>> work) {
     return ParquetObject.use(source, file.uri(), file.bytes(), work);

@@ -94,6 +94,11 @@ final class LatestRound {
   private final int lanes;
   private boolean failed;
 
+  /** The memory that has been set aside for it. It fails as soon as it takes more. */
+  private long claimedBytes;
+
+  private final AtomicLong peakBytes = new AtomicLong();
+
   /** {@code keptBytes} has the sizes of the last version's files, if the changes are since that. */
   LatestRound(
       Tools tools,
@@ -115,11 +120,17 @@ final class LatestRound {
     changes.added().forEach(file -> inputs.add(new Input(file)));
   }
 
+  /** Only a first guess, since keys take the same memory however well they compress. */
   long likelyBytes() {
     return Math.min(tools.maxBytes, EXPANSION * inputs.stream().mapToLong(in -> in.bytes).sum());
   }
 
-  CompletableFuture<List<LatestTables.Output>> run(SourceFiles listing) {
+  long peakBytes() {
+    return peakBytes.get();
+  }
+
+  CompletableFuture<List<LatestTables.Output>> run(SourceFiles listing, long claimedBytes) {
+    this.claimedBytes = claimedBytes;
     LatestWriter writer = new LatestWriter(context.loop(), table, lanes, this::charge);
     return inLanes(inputs, (input, _) -> search(input, _ -> true))
         .thenCompose(_ -> context.loop().background(() -> winners.removeFrom(changes.removed())))
@@ -186,7 +197,9 @@ final class LatestRound {
         });
   }
 
-  /** Readers take a column that an engine's file lacks from its identity partition. */
+  /**
+   * Readers take a column that an engine's file, or its copy, lacks from its identity partition.
+   */
   private CompletableFuture<Void> open(
       Input input, Function<ParquetObject, CompletableFuture<Void>> work) {
     return ParquetObject.use(
@@ -194,22 +207,22 @@ final class LatestRound {
         input.uri,
         input.bytes,
         file -> {
-          if (input.source != null
-              && FileEraser.isEngines(context, table, input.source.live().file())) {
+          if (input.source != null) {
             Set<Integer> ids = FileEraser.constants(table, input.source.live().file()).keySet();
             ids.removeIf(id -> table.schema().findField(id) == null);
-            FileFields.Selection stored =
-                FileFields.select(
-                    file.schema(),
-                    List.of(table.schema()),
-                    FileFields.mappingOf(table),
-                    ids::contains);
-            if (stored.leaves().size() < ids.size()) {
+            if (!ids.isEmpty() && countStored(file, ids) < ids.size()) {
               throw new Misfit("it lacks a column that it is partitioned by");
             }
           }
           return work.apply(file);
         });
+  }
+
+  private int countStored(ParquetObject file, Set<Integer> ids) {
+    return FileFields.select(
+            file.schema(), List.of(table.schema()), FileFields.mappingOf(table), ids::contains)
+        .leaves()
+        .size();
   }
 
   private CompletableFuture<BitSet> deleted(Input input) {
@@ -246,11 +259,11 @@ final class LatestRound {
 
   /** Any thread may call. */
   private void charge(long bytes) {
-    if (usedBytes.addAndGet(bytes) > tools.maxBytes) {
+    if (peakBytes.accumulateAndGet(usedBytes.addAndGet(bytes), Math::max) > claimedBytes) {
       throw new FirthException(
           ErrorCode.TOO_LARGE,
           "They take over %d MiB, which is all that this node has for them"
-              .formatted(tools.maxBytes >> 20));
+              .formatted(claimedBytes >> 20));
     }
   }
 }

@@ -9,6 +9,7 @@ import dev.firth.compaction.ObstacleException;
 import dev.firth.parquet.pages.PageReads;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
+import dev.firth.runtime.HeapBudget;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.MemoryUse;
 import dev.firth.runtime.Timing;
@@ -20,13 +21,15 @@ import dev.firth.tables.manifest.Manifest;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,9 @@ final class LatestUpkeep {
 
   private static final long MAX_BYTES = 512 << 20;
 
+  /** A round that outgrows its claim on memory starts again with so many times as much. */
+  private static final int CLAIM_GROWTH = 4;
+
   /** What is held of a file of the source, in each of the two versions that are compared. */
   private static final long FILE_BYTES = 1 << 10;
 
@@ -54,7 +60,8 @@ final class LatestUpkeep {
   /** Has room for small tables' rounds beside the largest one. */
   private final Gate rounds;
 
-  private final Set<TableName> running = new HashSet<>();
+  /** The tables whose rounds are running, and the memory that the last one of each took. */
+  private final Map<TableName, Long> running = new HashMap<>();
 
   LatestUpkeep(Context context, LatestTables tables, Predicate<TableName> tends) {
     this.context = context;
@@ -81,7 +88,7 @@ final class LatestUpkeep {
 
   /** Runs rounds for as long as this node tends the table, and that keeps its latest rows. */
   void resume(TableName name) {
-    if (tends.test(name) && running.add(name)) {
+    if (tends.test(name) && running.putIfAbsent(name, 0L) == null) {
       run(name);
     }
   }
@@ -176,17 +183,37 @@ final class LatestUpkeep {
 
   private CompletableFuture<Void> fold(
       Source source, SourceFiles listing, List<Long> keptBytes, SourceFiles.Changes changes) {
-    LatestRound round =
-        new LatestRound(
-            tools, source, keptBytes, changes, () -> tends.test(source.table().ref().name()));
+    TableName name = source.table().ref().name();
+    long lastBytes = running.getOrDefault(name, 0L);
+    return foldWithin(
+        Math.max(HeapBudget.SMALL_BYTES, lastBytes + lastBytes / 4),
+        source,
+        listing,
+        () -> new LatestRound(tools, source, keptBytes, changes, () -> tends.test(name)));
+  }
+
+  /** A round cannot wait for more room while it holds some, as two would wait for each other. */
+  private CompletableFuture<Void> foldWithin(
+      long leastBytes, Source source, SourceFiles listing, Supplier<LatestRound> fresh) {
+    LatestRound round = fresh.get();
+    long claim = Math.min(tools.maxBytes(), Math.max(leastBytes, round.likelyBytes()));
     return tools
         .files()
         .pages()
         .withRoom(
             rounds,
-            round.likelyBytes(),
-            () -> round.run(listing).thenCompose(outputs -> tables.publish(source, outputs)))
-        .thenRun(() -> context.count("latest_rounds", 1));
+            claim,
+            () -> round.run(listing, claim).thenCompose(outputs -> tables.publish(source, outputs)))
+        .thenRun(
+            () -> {
+              running.replace(source.table().ref().name(), round.peakBytes());
+              context.count("latest_rounds", 1);
+            })
+        .exceptionallyCompose(
+            error ->
+                round.peakBytes() > claim && claim < tools.maxBytes()
+                    ? foldWithin(CLAIM_GROWTH * claim, source, listing, fresh)
+                    : failedFuture(error));
   }
 
   /** Null for a trouble that may pass. A reason is stored, so it must not quote a row. */

@@ -17,7 +17,17 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.data.parquet.GenericParquetWriter;
+import org.apache.iceberg.io.DeleteSchemaUtil;
+import org.apache.iceberg.io.FileAppender;
+import org.apache.iceberg.parquet.Parquet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -239,6 +249,43 @@ class ErasureFaultsTest {
     assertThat(engine.numbers()).containsExactly(0, 2);
     assertThat(node.loop.await(node.storage.list("")))
         .noneMatch(one -> one.key().endsWith("not-3.parquet"));
+  }
+
+  /** Iceberg lets an entry leave out the sizes of its file's columns. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPositionDeleteWithoutStatisticsIsNamedOnlyIfItHasItsRow(boolean hasRow) throws IOException {
+    DataFile file = engine.upload("a", 1);
+    engine.table().newAppend().appendFile(file).commit();
+    Schema positions =
+        new Schema(MetadataColumns.DELETE_FILE_PATH, MetadataColumns.DELETE_FILE_POS);
+    Schema schema = hasRow ? DeleteSchemaUtil.posDeleteSchema(engine.table().schema()) : positions;
+    Record delete = GenericRecord.create(schema).copy("file_path", file.location(), "pos", 0L);
+    if (hasRow) {
+      delete.setField("row", engine.rows().getFirst());
+    }
+    String uri = file.location() + "-deletes.parquet";
+    FileAppender<Record> writer =
+        Parquet.write(engine.io().newOutputFile(uri))
+            .schema(schema)
+            .createWriterFunc(GenericParquetWriter::create)
+            .build();
+    try (writer) {
+      writer.add(delete);
+    }
+    DeleteFile deletes =
+        FileMetadata.deleteFileBuilder(engine.table().spec())
+            .ofPositionDeletes()
+            .withPath(uri)
+            .withFileSizeInBytes(writer.length())
+            .withRecordCount(1)
+            .build();
+    engine.table().newRowDelta().addDeletes(deletes).commit();
+
+    call(node, "PUT", "e", ROBOT_1);
+
+    assertThat(obstacles().contains("hold values")).isEqualTo(hasRow);
+    assertThat(state()).isEqualTo(hasRow ? "rewriting" : "erased");
   }
 
   @Test

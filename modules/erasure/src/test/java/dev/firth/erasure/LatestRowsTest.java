@@ -8,13 +8,19 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.firth.runtime.Futures;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.runtime.Timing;
+import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
+import dev.firth.runtime.api.ApiResponse;
 import dev.firth.store.Listed;
 import dev.firth.tables.latest.LatestTables;
 import dev.firth.wire.TableName;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -161,20 +167,25 @@ class LatestRowsTest {
     assertThat(notes()).containsExactly("139998", "49999", "99999");
   }
 
-  @Test
-  void aFileThatLeavesAColumnToItsPartitionIsAnObstacle() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFileThatLeavesAColumnToItsPartitionIsAnObstacle(boolean copied) throws IOException {
     begin("n");
-    DataFile bare = source.upload("bare", List.of(row(1, 1, "a")));
+    DataFile bare = source.upload("bare", List.of(row(1, 1, "a"), row(2, 1, "b")));
     source.table().updateSchema().addColumn("depot", Types.StringType.get()).commit();
     source.table().updateSpec().addField("depot").commit();
     DataFile placed =
         DataFiles.builder(source.table().spec())
             .withPath(bare.location())
             .withFileSizeInBytes(bare.fileSizeInBytes())
-            .withRecordCount(1)
+            .withRecordCount(2)
             .withPartitionPath("depot=north")
             .build();
     source.table().newAppend().appendFile(placed).commit();
+    if (copied) {
+      ErasureTest.call(node, "PUT", "e", "{'where': ['robot=2']}");
+      ErasureTest.awaitState(node, "e", "erased");
+    }
     node.loop.advance(ROUND_MS);
 
     assertThatThrownBy(latest::rows)
@@ -508,6 +519,42 @@ class LatestRowsTest {
   @Test
   void aTableWithoutAKeyIsRefused() {
     assertThatThrownBy(() -> new Engine(node, Map.of(BY, "n"))).hasMessageContaining("needs a key");
+  }
+
+  @Test
+  void aRoundClaimsTheMemoryOfItsKeysHoweverWellTheyCompress() {
+    int keys = 60_000;
+    begin("n");
+    List<Long> claims = new ArrayList<>();
+    node.calls =
+        (method, key) -> {
+          if (method.startsWith("put") && key.endsWith(".latest-0.parquet")) {
+            claims.add(node.heap.used(MemoryUse.LATEST_ROWS));
+          }
+        };
+
+    write(
+        IntStream.range(0, keys)
+            .mapToObj("{'robot': %d, 'n': 1}"::formatted)
+            .toArray(String[]::new));
+
+    assertThat(claims).isNotEmpty().allMatch(bytes -> bytes >= 160L * keys);
+    assertThat(latest.rows()).hasSize(keys);
+  }
+
+  @Test
+  void loadsThatComeTogetherShareOneAnswer() {
+    begin("n");
+    write("{'robot': 1, 'n': 1}");
+    List<String> path = List.of("v1", "namespaces", "fleet", "tables", "events__latest");
+    ApiRequest load = new ApiRequest("GET", path, Map.of(), Map.of(), new byte[0], Access.OPEN);
+
+    List<ApiResponse> answers =
+        node.loop.await(Futures.map(Collections.nCopies(100, load), node.tables.catalog()::handle));
+
+    assertThat(answers).allMatch(answer -> answer.status() == 200);
+    // Arrays are equal only to themselves.
+    assertThat(answers.stream().map(ApiResponse::body).distinct().count()).isLessThan(3);
   }
 
   private void begin(String column, String... properties) {

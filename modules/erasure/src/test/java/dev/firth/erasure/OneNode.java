@@ -14,6 +14,8 @@ import dev.firth.rows.JsonRows;
 import dev.firth.rows.ParquetEncoder;
 import dev.firth.rows.RowSchema;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.HeapBudget;
+import dev.firth.runtime.Loop;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.runtime.Peers;
 import dev.firth.store.Listed;
@@ -47,6 +49,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -64,6 +67,7 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   final MemoryStore store = new MemoryStore(() -> loop.wallMs() + this.storeClockAheadMs);
   final Storage storage = new Storage(loop, withDelays());
   final Map<String, Standing> standings = new HashMap<>();
+  final HeapBudget heap = loop.heap();
   final Tables tables;
   final Upkeep upkeep;
   long storeClockAheadMs;
@@ -96,6 +100,9 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   /** A put of a manifest waits for this. */
   Supplier<CompletableFuture<Void>> manifestPuts = Futures::done;
 
+  /** Is told of each call on the store that has a key, by its method's name and that key. */
+  BiConsumer<String, String> calls = (_, _) -> {};
+
   /** Whether the store fails every put of latest rows. */
   boolean failsLatestRows;
 
@@ -109,7 +116,7 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
         new Tables(loop, storage, this, this, Map.of(), 16 << 20, graceMs, Heads.Migrator.NONE);
     upkeep =
         new Upkeep(
-            loop,
+            withOneHeap(),
             storage,
             tables,
             this,
@@ -120,6 +127,14 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
             graceMs);
     tables.start();
     upkeep.start();
+  }
+
+  private Loop withOneHeap() {
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            method.getName().equals("heap") ? heap : method.invoke(loop, arguments);
+    return (Loop)
+        Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Loop.class}, handler);
   }
 
   private Store withDelays() {
@@ -150,8 +165,15 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
                           _ -> store.putIf(key, (String) arguments[1], (ByteBuf) arguments[2]));
               default -> method.invoke(store, arguments);
             };
+    InvocationHandler watched =
+        (proxy, method, arguments) -> {
+          if (arguments != null && arguments[0] instanceof String key) {
+            calls.accept(method.getName(), key);
+          }
+          return handler.invoke(proxy, method, arguments);
+        };
     return (Store)
-        Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Store.class}, handler);
+        Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Store.class}, watched);
   }
 
   StreamTable table() {

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeSet;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -51,6 +54,52 @@ class LargeManifestsTest extends HistoryFixture {
     assertThatThrownBy(() -> engine.newFastAppend().appendManifest(manifest).commit())
         .hasMessageContaining("has 65 MiB, and this node has memory for 64");
     assertThat(cluster.store.mostBytesBeingRead).isLessThan(BYTES);
+  }
+
+  @Test
+  void soIsOneOfTooManyFilesHoweverSmallItIs() throws IOException {
+    cluster.memoryBytes = BYTES;
+    restartNodes();
+    table = cluster.create(1);
+    Table engine = engine();
+    ManifestFile manifest = manifestOf(engine, (1 << 18) + 1);
+
+    assertThatThrownBy(() -> engine.newFastAppend().appendManifest(manifest).commit())
+        .hasMessageContaining("lists 262145 files, and this node has memory for 262144");
+  }
+
+  @Test
+  void theRangesOfMoreFilesThanAreHeldAtOnceTakeInEveryOne() throws IOException {
+    table = cluster.create(1);
+    byte[] file =
+        stored(manifestOf(engine(), 100_000).path().substring(cluster.store.root().length()));
+    List<String> uris = new ArrayList<>();
+
+    ManifestStats stats = ManifestStats.of(file, "", null, 0, uris::add);
+
+    assertThat(stats.ranges()).hasSizeLessThan(5);
+    assertThat(uris)
+        .hasSize(100_000)
+        .allMatch(uri -> stats.mayHoldAny(new TreeSet<>(List.of(uri))));
+    assertThat(stats.mayHoldAny(new TreeSet<>(List.of("s3://bucket/1/")))).isFalse();
+  }
+
+  /** The files lie in three folders, in no order. */
+  private static ManifestFile manifestOf(Table engine, int files) throws IOException {
+    String uri = engine.location() + "/metadata/many.avro";
+    ManifestWriter<DataFile> writer =
+        ManifestFiles.write(2, engine.spec(), engine.io().newOutputFile(uri), null);
+    Random random = new Random(1);
+    DataFiles.Builder file =
+        DataFiles.builder(engine.spec()).withFileSizeInBytes(1).withRecordCount(1);
+    try (writer) {
+      for (int n = 0; n < files; n++) {
+        writer.add(
+            file.withPath("s3://bucket/" + n % 3 * 2 + "/" + random.nextLong() + ".parquet")
+                .build());
+      }
+    }
+    return writer.toManifestFile();
   }
 
   private ManifestFile manifest(Table engine, int number) throws IOException {

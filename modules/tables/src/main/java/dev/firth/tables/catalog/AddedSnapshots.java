@@ -28,6 +28,11 @@ final class AddedSnapshots {
   /** Any node can read a file of this size, however little it caches. */
   private static final long LEAST_FILE_LIMIT = 64 << 20;
 
+  /** Upkeep holds about this much for each file of a manifest, however well that compresses. */
+  private static final long ENTRY_BYTES = 512;
+
+  private static final long LEAST_ENTRY_LIMIT = 1 << 18;
+
   private record Read<T>(T parsed, CompletableFuture<Void> recorded) {}
 
   private final Context context;
@@ -72,6 +77,13 @@ final class AddedSnapshots {
     }
     if (manifest.snapshotId() != snapshot.snapshotId()) {
       return Futures.done();
+    }
+    long mostFiles = Math.max(LEAST_ENTRY_LIMIT, context.memoryBytes() / ENTRY_BYTES);
+    if (manifest.liveFiles() > mostFiles) {
+      throw new FirthException(
+          ErrorCode.TOO_LARGE,
+          "%s lists %d files, and this node has memory for %d in one manifest. Commit fewer files at a time, or give the nodes more memory"
+              .formatted(manifest.uri(), manifest.liveFiles(), mostFiles));
     }
     return read(
         manifest.uri(),

@@ -1,12 +1,12 @@
 package dev.firth.tables.catalog;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Timing;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
-import dev.firth.store.Priority;
 import dev.firth.tables.Head;
 import dev.firth.tables.LatestRows;
 import dev.firth.tables.commit.Context;
@@ -18,19 +18,35 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Serves a source's latest rows, under its name and a suffix, to those who may read the source. */
-record LatestLoads(Context context, LatestTables tables) {
+final class LatestLoads {
   private static final Pattern SUFFIX = Pattern.compile("(?<=.)" + LatestRows.SUFFIX + "\\z");
 
   /** A load waits so long for a version, well within any engine's patience. */
   private static final long WAIT_MS = 15_000;
+
+  private final Context context;
+  private final LatestTables tables;
+
+  /**
+   * By URI, the answers that are being made, which loads share. None is kept, since a version lasts
+   * seconds, and each load must notice that its files are gone.
+   */
+  private final Map<String, CompletableFuture<Optional<byte[]>>> rendering = new HashMap<>();
+
+  LatestLoads(Context context, LatestTables tables) {
+    this.context = context;
+    this.tables = tables;
+  }
 
   /**
    * Answers a call on a table that has the name, or else on the latest rows that it stands for.
@@ -90,21 +106,31 @@ record LatestLoads(Context context, LatestTables tables) {
 
   /** An engine's search for the source's orphans deletes the files, as it does not know them. */
   private CompletableFuture<ApiResponse> answer(TableRef source, LatestRows rows, long untilMs) {
-    String uri = rows.stem() + Keys.METADATA;
-    return context
-        .storage()
-        .at(Priority.READER)
-        .get(context.storage().key(uri).orElseThrow())
+    return body(rows.stem() + Keys.METADATA)
         .thenCompose(
             found ->
                 found.isEmpty()
                     ? tables
                         .forget(source, rows)
                         .thenCompose(_ -> loadLater(source.name(), untilMs))
-                    : context
-                        .loop()
-                        .serve(() -> Loads.body(uri, Metadata.parse(found.get().bytes())))
-                        .thenApply(body -> new ApiResponse(200, Map.of(), body)));
+                    : completedFuture(new ApiResponse(200, Map.of(), found.get())));
+  }
+
+  private CompletableFuture<Optional<byte[]>> body(String uri) {
+    CompletableFuture<Optional<byte[]>> shared = rendering.computeIfAbsent(uri, this::render);
+    return shared.whenComplete((_, _) -> rendering.remove(uri, shared));
+  }
+
+  private CompletableFuture<Optional<byte[]>> render(String uri) {
+    return context
+        .heads()
+        .forReaders()
+        .read(
+            context.storage().key(uri).orElseThrow(),
+            found ->
+                context
+                    .loop()
+                    .serve(() -> found.map(file -> Loads.body(uri, Metadata.parse(file.bytes())))));
   }
 
   private CompletableFuture<ApiResponse> loadLater(TableName source, long untilMs) {

@@ -130,7 +130,14 @@ public final class DamageNews {
             ? heads.read(table, news.floor())
             : heads.parse(
                 context.storage().uri(finding.key()),
-                bytes -> context.loop().background(() -> EntryFormat.liveUris(bytes)));
+                bytes ->
+                    context
+                        .loop()
+                        .background(
+                            () -> {
+                              EntryFormat.forEachLiveUri(bytes, _ -> {});
+                              return true;
+                            }));
     return read.handle(
         (_, _) -> {
           heard.add(finding.key());

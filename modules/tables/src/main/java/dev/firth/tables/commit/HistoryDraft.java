@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,7 +160,24 @@ final class HistoryDraft {
     return new Head.History(stored.checkpoint(), List.copyOf(tail), list, key, publish);
   }
 
-  Head.History writeCheckpoint(Definition definition, Progress progress) {
+  /**
+   * Users find this file by its name, which must sort last. The latest rows' metadata files lie
+   * beside it, with deadlines that are up to a lease ahead.
+   */
+  void writeLast(Definition definition, Progress progress) {
+    long deadline = uploads.counter() + Keys.LEASE + 1;
+    writeCheckpoint(
+        definition,
+        progress,
+        () -> Keys.meta(checkpoint.uuid(), deadline, uploads.nonce(), Keys.METADATA));
+  }
+
+  private Head.History writeCheckpoint(Definition definition, Progress progress) {
+    return writeCheckpoint(definition, progress, () -> newKey(Keys.METADATA));
+  }
+
+  private Head.History writeCheckpoint(
+      Definition definition, Progress progress, Supplier<String> name) {
     mustCheckpoint = true;
     expire(definition, progress);
     List<Metadata.Previous> previous = new ArrayList<>(checkpoint.previous());
@@ -171,7 +189,7 @@ final class HistoryDraft {
     checkpoint =
         checkpoint.withLogs(
             checkpoint.updatedMs(), checkpoint.log(), previous.stream().skip(skipped).toList());
-    String key = newKey(Keys.METADATA);
+    String key = name.get();
     uploads.add(key, checkpoint.toJson());
     String list = checkpoint.current().map(Snap::manifestList).orElse(null);
     return new Head.History(key, List.of(), list, key, true);

@@ -147,7 +147,7 @@ final class TableDraft {
    * the checkpoint does, a swap that lost to it may have left an older file of the same number.
    */
   void writeLastMetadata() {
-    history.writeCheckpoint(definition, progress);
+    history.writeLast(definition, progress);
   }
 
   /** Tells whether that doubling was still under way. */

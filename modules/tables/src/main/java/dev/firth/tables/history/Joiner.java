@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -259,12 +260,18 @@ final class Joiner {
             file ->
                 context
                     .loop()
-                    .background(() -> EntryFormat.liveUris(file).stream().anyMatch(added::contains))
+                    .background(() -> listsAny(file, added))
                     .thenCompose(
                         hasAdded ->
                             hasAdded
                                 ? joined.copy(manifest, file, copy)
                                 : Futures.done().thenRun(() -> joined.share(manifest))));
+  }
+
+  private static boolean listsAny(byte[] manifest, Set<String> uris) {
+    AtomicBoolean found = new AtomicBoolean();
+    EntryFormat.forEachLiveUri(manifest, uri -> found.compareAndSet(false, uris.contains(uri)));
+    return found.get();
   }
 
   /** Copies from those of a snapshot's data manifests that are wanted, the oldest first. */

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * An entry in a manifest of delete files.
  *
  * @param holdsValues whether the file has values of the table's columns, and not only positions
+ * @param listsColumns whether the entry says which columns the file has. If not, it may hold
+ *     values.
  * @param partition as a path, such as {@code robot=17}; empty if it has none
  * @param firstPath a lower bound on the data files that it names, if known
  * @param lastPath an upper bound
@@ -31,6 +33,7 @@ public record DeleteEntry(
     boolean live,
     boolean byEquality,
     boolean holdsValues,
+    boolean listsColumns,
     String partition,
     @Nullable String firstPath,
     @Nullable String lastPath) {
@@ -55,6 +58,7 @@ public record DeleteEntry(
                   entry.get(0, Integer.class) != EntryFormat.DELETED,
                   byEquality,
                   byEquality || (columns != null && !POSITION_IDS.containsAll(columns.keySet())),
+                  columns != null && !columns.isEmpty(),
                   partition(spec, data.get(3, StructLike.class)),
                   path(data.get(10, Map.class)),
                   path(data.get(11, Map.class))));
