@@ -35,10 +35,13 @@ final class LatestWrites {
   private long supersededNanos = System.nanoTime();
 
   /**
-   * The same for the earlier tables that had this one's name, until they are known to be dropped or
-   * their loss has been reported.
+   * The same for the name's other tables that were written before this one, until they are known to
+   * be dropped or their loss has been reported.
    */
   private Map<UUID, LatestWrites> earlier;
+
+  /** Whether no other table of the name has acknowledged a write since this one did. */
+  private boolean wroteLast;
 
   private boolean isAsking;
   private @Nullable String lost;
@@ -55,12 +58,26 @@ final class LatestWrites {
   }
 
   private void put(Slot slot, String id) {
+    wroteLast = true;
     latest.put(slot, new Acknowledged(slot, id, System.nanoTime()));
   }
 
   private synchronized List<Acknowledged> writes() {
     latest.values().removeIf(write -> write.atNanos() - supersededNanos < 0);
     return List.copyOf(latest.values());
+  }
+
+  /** Notes that this is the name's table now. The others have been asked about before its write. */
+  synchronized void tookOver() {
+    earlier = Map.of();
+  }
+
+  /** Notes that another table of the name has been written since. */
+  synchronized void gaveWayTo(UUID table, LatestWrites its) {
+    Map<UUID, LatestWrites> all = new HashMap<>(earlier);
+    all.put(table, its);
+    earlier = all;
+    wroteLast = false;
   }
 
   /** The ID of a write that the table was found to lack. */
@@ -133,7 +150,7 @@ final class LatestWrites {
   /** An earlier table whose loss may be yet to report, until this one has acknowledged a write. */
   synchronized Optional<UUID> unreported() {
     return earlier.entrySet().stream()
-        .filter(one -> latest.isEmpty() && !one.getValue().writes().isEmpty())
+        .filter(one -> !wroteLast && !one.getValue().writes().isEmpty())
         .map(Map.Entry::getKey)
         .findFirst();
   }

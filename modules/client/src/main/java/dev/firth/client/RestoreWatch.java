@@ -30,6 +30,7 @@ final class RestoreWatch {
   private record Bucket(TableRef table, int number) {}
 
   private final Map<Bucket, Reached> byBucket = new HashMap<>(2);
+  private final Map<TableName, TableRef> lastWritten = new HashMap<>(2);
   private final Map<TableRef, LatestWrites> byTable;
   private final @Nullable Consumer<FirthException> onLoss;
 
@@ -101,6 +102,16 @@ final class RestoreWatch {
       latest.clear();
     }
     latest.add(id, acks.get(0), madeAtNanos);
+    if (!table.equals(lastWritten.put(table.name(), table))) {
+      latest.tookOver();
+      // A restore may bring one of the name's other tables back, in place of this one.
+      byTable.forEach(
+          (other, its) -> {
+            if (other.name().equals(table.name()) && !other.equals(table)) {
+              its.gaveWayTo(table.uuid(), latest);
+            }
+          });
+    }
     return wentBack;
   }
 

@@ -36,7 +36,12 @@ final class LostWritesTest {
     client.table("t.kept").write("kept:1", rowIn("t.kept", 1)).join();
     cluster.set("t", "kept", "firth.buckets", "4");
     client.table("t.kept").write("kept:1", rowIn("t.kept", 1)).join();
+    cluster.createTable("t.back", 2);
+    client.table("t.back").write("kept:1", rowIn("t.back", 0)).join();
     Map<String, byte[]> backup = cluster.backup();
+    client.catalog().dropTable("t.back");
+    cluster.createTable("t.back", 2);
+    client.table("t.back").write("lost:1", rowIn("t.back", 0)).join();
     losing.forEach(name -> client.table(name).write("lost:1", rowIn(name, 0)).join());
     client.table("t.repeated").write("kept:1", rowIn("t.repeated", 0)).join();
     cluster.createTable("t.removed", 2);
@@ -80,6 +85,13 @@ final class LostWritesTest {
     assertThatThrownBy(client.table("t.removed")::reloadLayout).hasMessageContaining("dropped");
 
     assertReportedOnce("t.removed", "next:1", 0);
+  }
+
+  @Test
+  void orHasBroughtAnEarlierTableBackInItsPlace() {
+    assertThatThrownBy(client.table("t.back")::reloadLayout).hasMessageContaining("dropped");
+
+    assertReportedOnce("t.back", "next:1", 0);
   }
 
   @Test
