@@ -1,15 +1,13 @@
 package dev.firth.cli;
 
-import dev.firth.cluster.follow.Restores;
+import dev.firth.cluster.follow.RestoreRecorder;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.server.auth.Policy;
-import dev.firth.server.auth.SharedRules;
 import dev.firth.server.net.Threads;
 import dev.firth.store.Storage;
 import dev.firth.store.s3.S3Store;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -17,7 +15,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "mark-restored",
     description =
-        "Records a restore that kept the objects' times, as from a snapshot of the store's disks.",
+        "Tells nodes of a restore that kept the objects' times, as from a snapshot of the store's disks.",
     footer = {
       "",
       "Nodes notice by themselves a backup that was copied back. Run this before any starts:",
@@ -32,16 +30,11 @@ final class MarkRestoredCommand implements Callable<Integer> {
     try (Threads threads = new Threads();
         S3Store store = new S3Store(prefix.settings(), threads.store())) {
       Loop loop = threads.protocol();
-      Futures.enter(loop, () -> mark(loop, new Storage(loop, store))).join();
+      Futures.enter(loop, new RestoreRecorder(loop, new Storage(loop, store))::mark).join();
     }
     System.out.println("Marked " + prefix.location + " as restored. Start the nodes now.");
     System.out.println(
         "Nodes that use tokens will admit no clients at first. " + Policy.AFTER_RESTORE);
     return 0;
-  }
-
-  private static CompletableFuture<Void> mark(Loop loop, Storage storage) {
-    return Restores.add(loop, storage)
-        .thenCompose(_ -> SharedRules.holdAfterRestore(loop, storage, loop.wallMs()));
   }
 }

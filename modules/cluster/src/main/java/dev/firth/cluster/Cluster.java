@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,6 +94,7 @@ public final class Cluster implements Writes {
   private final OwnAddress address;
   private final ClusterIdentity identity;
   private final BucketReader reader;
+  private Supplier<CompletableFuture<Void>> beforeRejoining = Futures::done;
   private Incarnation current;
   private boolean opened;
   private boolean reached;
@@ -125,8 +127,13 @@ public final class Cluster implements Writes {
                     current.context.self(), current.beats(), current.joined()));
   }
 
-  /** Joins, and rejoins whenever it is fenced. Completes when it first takes writes. */
-  public CompletableFuture<Void> start() {
+  /**
+   * Joins, and rejoins whenever it is fenced. Completes when it first takes writes.
+   *
+   * @param beforeRejoining reads what the process may have missed, and must not fail
+   */
+  public CompletableFuture<Void> start(Supplier<CompletableFuture<Void>> beforeRejoining) {
+    this.beforeRejoining = beforeRejoining;
     join();
     return started;
   }
@@ -462,7 +469,11 @@ public final class Cluster implements Writes {
         comeback
             .after(current.health)
             .thenCompose(_ -> address.whenNotTaken())
-            .thenCompose(_ -> lastHeartbeat.awaitOnStore(current.context.self(), current.beats()))
+            .thenCompose(
+                _ ->
+                    CompletableFuture.allOf(
+                        beforeRejoining.get(),
+                        lastHeartbeat.awaitOnStore(current.context.self(), current.beats())))
             .thenRun(
                 () -> {
                   Futures.logFailure(current.freezeIfFailed(), "Freezing the node's last record");

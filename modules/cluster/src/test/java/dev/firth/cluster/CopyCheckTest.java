@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.cluster.follow.CopyCheck;
+import dev.firth.cluster.follow.RestoreRecorder;
 import dev.firth.cluster.follow.Restores;
+import dev.firth.cluster.membership.Liveness;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Progress;
 import dev.firth.runtime.Futures;
@@ -16,6 +18,7 @@ import dev.firth.store.MemoryStore;
 import dev.firth.store.Storage;
 import dev.firth.tables.iceberg.Keys;
 import io.netty.buffer.Unpooled;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,7 @@ final class CopyCheckTest {
   private long storeMs = 1_800_000_000_000L;
   private final MemoryStore store = new MemoryStore(() -> storeMs);
   private final Storage storage = new Storage(loop, store);
+  private final RestoreRecorder recorder = new RestoreRecorder(loop, storage);
   private int holds;
 
   @BeforeEach
@@ -87,8 +91,7 @@ final class CopyCheckTest {
     pause.complete(null);
 
     assertThat(loop.await(slow).epoch()).isEqualTo(epoch);
-    assertThat(loop.await(Restores.open(loop, storage, readEarly, this::hold)).epoch())
-        .isEqualTo(epoch);
+    assertThat(loop.await(recorder.open(readEarly, this::hold)).epoch()).isEqualTo(epoch);
     assertThat(store.list("restores/", "").join()).hasSize(1);
     assertThat(holds).isOne();
   }
@@ -105,13 +108,61 @@ final class CopyCheckTest {
   }
 
   @Test
-  void aRestoreThatWasMarkedIsNotRecordedAgain() {
+  void aCopyThatWasMarkedTooIsOneRestoreWithOneHold() {
     restore(backUp());
-    loop.await(Restores.add(loop, storage));
+    loop.await(recorder.mark());
+    start();
     start();
 
     assertThat(store.list("restores/", "").join()).hasSize(1);
-    assertThat(holds).isZero();
+    assertThat(holds).isOne();
+  }
+
+  /** So neither the command's clock nor its interruption can matter. */
+  @Test
+  void aMarkLeavesTheRecordAndTheHoldToTheNextStart() {
+    loop.await(recorder.mark());
+    assertThat(store.list("restores/", "").join()).isEmpty();
+    storeMs += 3_600_000;
+
+    assertThat(start()).isEqualTo(epochNow());
+    assertThat(holds).isOne();
+  }
+
+  @Test
+  void aStandbyCopyIsDatedByItsFirstStart() {
+    restore(backUp());
+    storeMs += 30L * 86_400_000;
+
+    assertThat(start()).isEqualTo(epochNow());
+  }
+
+  @Test
+  void nodesThatStartSecondsApartAgreeOnOneEpoch() {
+    restore(backUp());
+    CompletableFuture<Void> pause = new CompletableFuture<>();
+    CompletableFuture<Restores> first = open(() -> pause);
+    loop.advance(100);
+    int epoch = epochNow();
+    storeMs += 5_000;
+
+    assertThat(start()).isEqualTo(epoch);
+    pause.complete(null);
+    assertThat(loop.await(first).epoch()).isEqualTo(epoch);
+    assertThat(store.list("restores/", "").join()).hasSize(1);
+  }
+
+  @Test
+  void aNodeThatOutlivesARestoreCanTellBeforeAndAfterItIsRecorded() {
+    CopyCheck check = loop.await(CopyCheck.read(storage));
+    Restores known = loop.await(Restores.load(storage));
+    start();
+    assertThat(loop.await(known.areOutdated(storage, check))).isFalse();
+
+    restore(backUp());
+    assertThat(loop.await(known.areOutdated(storage, check))).isTrue();
+    start();
+    assertThat(loop.await(known.areOutdated(storage, check))).isTrue();
   }
 
   @Test
@@ -119,13 +170,39 @@ final class CopyCheckTest {
     record(NodeRecord.State.LIVE, 6);
     restore(backUp());
     CompletableFuture<Restores> opened = open(this::hold);
-    loop.advance(Timing.SPARE_BEAT_MS);
-    record(NodeRecord.State.LIVE, 7);
+    for (long counter = 7; !opened.isDone(); counter++) {
+      loop.advance(Timing.SPARE_BEAT_MS);
+      record(NodeRecord.State.LIVE, counter);
+    }
     assertThat(loop.await(opened).epoch()).isZero();
 
-    record(NodeRecord.State.RETIRED, 8);
+    record(NodeRecord.State.RETIRED, 100);
     assertThat(start()).isZero();
     assertThat(holds).isZero();
+  }
+
+  @Test
+  void theLastHeartbeatOfANodeThatWakesAndExitsHidesNoRestore() {
+    record(NodeRecord.State.LIVE, 6);
+    restore(backUp());
+    CompletableFuture<Restores> opened = open(this::hold);
+    loop.advance(1_000);
+    record(NodeRecord.State.LIVE, 7);
+
+    assertThat(loop.await(opened).epoch()).isPositive();
+  }
+
+  @Test
+  void aDamagedRecordHidesNoOtherNode() {
+    Member damaged = new Member("00000000000000bb", "", "", "");
+    put(NodeRecord.key(damaged.id()), new byte[8]);
+    record(NodeRecord.State.LIVE, 6);
+    var heard = Liveness.firstHeard(loop, storage, List.of(damaged, MEMBER));
+    loop.advance(1_000);
+    record(NodeRecord.State.LIVE, 7);
+
+    assertThat(loop.await(heard)).hasValue(MEMBER);
+    assertThat(loop.await(Liveness.firstHeard(loop, storage, List.of(damaged)))).isEmpty();
   }
 
   @ParameterizedTest
@@ -142,6 +219,10 @@ final class CopyCheckTest {
     assertThat(start()).isGreaterThan(first);
   }
 
+  private int epochNow() {
+    return (int) (storeMs / 1_000 - Instant.parse("2020-01-01T00:00:00Z").getEpochSecond());
+  }
+
   private int start() {
     int epoch = loop.await(open(this::hold)).epoch();
     loop.advance(1_000);
@@ -150,7 +231,8 @@ final class CopyCheckTest {
 
   private CompletableFuture<Restores> open(Supplier<CompletableFuture<Void>> prepare) {
     CopyCheck check = loop.await(CopyCheck.read(storage));
-    return Restores.open(loop, storage, check, prepare)
+    return recorder
+        .open(check, prepare)
         .thenCompose(restores -> check.renew(loop).thenApply(_ -> restores));
   }
 

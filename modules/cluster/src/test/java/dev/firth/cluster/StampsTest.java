@@ -3,10 +3,13 @@ package dev.firth.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.firth.cluster.follow.CopyCheck;
+import dev.firth.cluster.follow.RestoreRecorder;
 import dev.firth.cluster.follow.Restores;
 import dev.firth.cluster.follow.Stamps;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Progress;
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.runtime.Timing;
@@ -72,7 +75,7 @@ class StampsTest {
     store(NodeRecord.State.LIVE, 6);
 
     assertThatThrownBy(() -> loop.await(marked)).hasMessageContaining("is running");
-    assertThat(loop.await(Restores.load(storage)).epoch()).isZero();
+    assertThat(loop.await(storage.list("starts/"))).isEmpty();
   }
 
   @Test
@@ -84,9 +87,27 @@ class StampsTest {
     loop.await(storage.put("restores/9", Json.write(restore)));
     Restores restores = loop.await(Restores.load(storage));
 
-    assertThat(List.of(0, 5, 9))
-        .map(epoch -> restores.endOf(epoch, table, 0, 3))
-        .containsExactly(25L, 3L, Long.MAX_VALUE);
+    assertThat(List.of(0, 5, 9, 12))
+        .map(epoch -> restores.endsOf(epoch, table).map(List::toString).orElse("goes on"))
+        .containsExactly("[25]", "[]", "goes on", "[]");
+  }
+
+  @Test
+  void aStampNamesTheFirstEpochThatHadAllThatWasRead() {
+    UUID table = new UUID(1, 1);
+    for (var ends : Map.of(7, List.of(10, 10), 9, List.of(20, 30)).entrySet()) {
+      var offsets = Map.of(table, ends.getValue());
+      var restore =
+          Map.of("format", 1, "epoch", ends.getKey(), "running", List.of(), "offsets", offsets);
+      loop.await(storage.put("restores/" + ends.getKey(), Json.write(restore)));
+    }
+    stamps = startNode();
+
+    assertThat(stamps.now(table, Map.of(0, 10L, 1, 3L))).endsWith("-0");
+    assertThat(stamps.now(table, Map.of(0, 10L, 1, 11L))).endsWith("-7");
+    assertThat(stamps.now(table, Map.of(0, 21L, 1, 3L))).endsWith("-9");
+    assertThat(stamps.now(table, Map.of(0, 1L, 2, 1L))).endsWith("-9");
+    assertThat(stamps.now(new UUID(2, 2), Map.of(0, 1L))).endsWith("-9");
   }
 
   @Test
@@ -103,7 +124,9 @@ class StampsTest {
 
   private CompletableFuture<Void> markRestored() {
     var roster = Map.of("format", 5, "members", List.of(new Member(OTHER, "", "", "")));
-    return storage.put("roster", Json.write(roster)).thenCompose(_ -> Restores.add(loop, storage));
+    return storage
+        .put("roster", Json.write(roster))
+        .thenCompose(_ -> new RestoreRecorder(loop, storage).mark());
   }
 
   private void store(NodeRecord.State state, long counter) {
@@ -114,7 +137,8 @@ class StampsTest {
   }
 
   private Stamps startNode() {
-    Restores restores = loop.await(Restores.load(storage));
+    CopyCheck check = loop.await(CopyCheck.read(storage));
+    Restores restores = loop.await(new RestoreRecorder(loop, storage).open(check, Futures::done));
     return new Stamps(storage, restores, () -> new Stamps.Stamp("00000000000000ff", 7));
   }
 

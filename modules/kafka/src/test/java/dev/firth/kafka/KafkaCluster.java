@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.client.ClientSettings;
 import dev.firth.client.FirthClient;
 import dev.firth.client.Trust;
-import dev.firth.cluster.follow.Restores;
+import dev.firth.cluster.follow.RestoreRecorder;
 import dev.firth.local.Ports;
 import dev.firth.node.NodeSettings;
 import dev.firth.runtime.Futures;
@@ -230,7 +230,7 @@ public final class KafkaCluster implements AutoCloseable {
     store = backup;
     try (Threads threads = new Threads()) {
       Loop loop = threads.protocol();
-      Futures.enter(loop, () -> Restores.add(loop, new Storage(loop, backup))).join();
+      Futures.enter(loop, () -> new RestoreRecorder(loop, new Storage(loop, backup)).mark()).join();
     }
     for (int node = 0; node < ports.size(); node++) {
       start(node, 1_000);

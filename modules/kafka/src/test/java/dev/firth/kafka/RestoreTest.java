@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.store.MemoryStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -123,6 +124,49 @@ class RestoreTest {
         assertThat(consumer.committed(Set.of(PARTITION)).get(PARTITION).offset())
             .isEqualTo(offset + 1);
       }
+    }
+  }
+
+  @Test
+  void aConsumerOfALaterTableReadsAllOfTheOneThatComesBack() throws Exception {
+    try (KafkaCluster cluster = new KafkaCluster(1);
+        var running = consumer(cluster, "running", "classic", "earliest")) {
+      var properties = Map.of("firth.bucket-key", "n", "firth.buckets", "1");
+      cluster.createTable(TOPIC, "n int", properties);
+      write(cluster, 0, 3);
+      MemoryStore backup = cluster.backUp();
+      cluster.send("DELETE", "/iceberg/v1/namespaces/test/tables/restored", "");
+      cluster.createTable(TOPIC, "n int", properties);
+      long saved = write(cluster, 10, 12);
+      running.assign(List.of(PARTITION));
+      assertThat(take(running, 2)).hasSize(2);
+
+      cluster.restore(backup);
+      write(cluster, 20, 21);
+
+      assertThat(firstFrom(cluster, saved)).isEqualTo(value(0));
+      assertThat(take(running, 1).getFirst().value()).isEqualTo(value(0));
+    }
+  }
+
+  /** As when the store's clock was set back, or a snapshot from before a restore is not marked. */
+  @Test
+  void anOffsetOfALaterEpochIsAnErrorThatResetsNothing() throws Exception {
+    try (KafkaCluster cluster = new KafkaCluster(1);
+        var bare = consumer(cluster, "bare", "classic", "latest")) {
+      cluster.createTable(TOPIC, "n int", Map.of("firth.bucket-key", "n", "firth.buckets", "1"));
+      long later = write(cluster, 0, 3) + (1L << 32);
+      bare.assign(List.of(PARTITION));
+      bare.seek(PARTITION, later);
+
+      assertThatThrownBy(() -> pollUntilMoved(bare, later)).hasMessageContaining("error code 44");
+      assertThat(bare.position(PARTITION)).isEqualTo(later);
+    }
+  }
+
+  private static void pollUntilMoved(KafkaConsumer<String, String> consumer, long from) {
+    while (consumer.position(PARTITION) == from) {
+      consumer.poll(Duration.ofMillis(100));
     }
   }
 

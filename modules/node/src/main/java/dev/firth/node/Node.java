@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * One Firth node, as protocol code alone: it owns no threads and opens no sockets. Construct it and
@@ -114,9 +115,14 @@ public final class Node {
 
   /** Joins the cluster. Completes when the node takes writes. */
   public CompletableFuture<Void> start() {
+    return start(Futures::done);
+  }
+
+  /** See {@link Cluster#start}. */
+  public CompletableFuture<Void> start(Supplier<CompletableFuture<Void>> beforeRejoining) {
     return timekeeper
         .start()
-        .thenCompose(_ -> cluster.start())
+        .thenCompose(_ -> cluster.start(beforeRejoining))
         .thenRun(
             () -> {
               tables.start();

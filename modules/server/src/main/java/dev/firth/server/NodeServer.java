@@ -57,9 +57,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node with its threads and its ports. */
 public final class NodeServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+
   /** How long a drained node goes on answering, so that its last answers reach their senders. */
   private static final long LINGER_MS = 500;
 
@@ -85,6 +89,7 @@ public final class NodeServer implements AutoCloseable {
   private final NettyPeers peers;
   private final Environment environment;
   private final CompletableFuture<Void> left = new CompletableFuture<>();
+  private final CatchUp catchUp = new CatchUp(loop, this::abandon);
   private @Nullable Node node;
   private volatile @Nullable HttpServer http;
   private @Nullable Server flight;
@@ -93,7 +98,7 @@ public final class NodeServer implements AutoCloseable {
   /** {@code stores} opens the cluster's store on the given threads; it is asked twice. */
   public NodeServer(ServerSettings settings, Function<EventLoopGroup, Store> stores) {
     this.settings = settings;
-    gate = new Gate(settings.tokens(), settings.http().getAddress().isLoopbackAddress());
+    gate = new Gate(settings.tokens(), settings.http().getAddress().isLoopbackAddress(), catchUp);
     peers =
         new NettyPeers(
             loop, new NodeDialer(loop, settings.tls(), settings.tokens(), introductions));
@@ -126,11 +131,13 @@ public final class NodeServer implements AutoCloseable {
     StoreStart past = opened.join();
     Node started = onLoop(() -> node = new Node(environment, settings.node()));
     KnownPeerIds acquaintances = onLoop(() -> new KnownPeerIds(loop, peers, started.identity()));
-    listen(started, past.restores(), acquaintances, loadRules(started), List.of(more));
+    SharedRules rules = loadRules(started);
+    catchUp.start(started.storage(), past, rules);
+    listen(started, past.restores(), acquaintances, rules, List.of(more));
     for (ReloadedFiles<?> files : settings.reloadedFiles()) {
       var _ = reloader.scheduleWithFixedDelay(files::reload, 0, RELOAD_MS, TimeUnit.MILLISECONDS);
     }
-    Futures.enter(loop, started::start).join();
+    Futures.enter(loop, () -> started.start(catchUp::run)).join();
     Futures.on(started.turnedAway(), left::completeExceptionally, _ -> {});
     Futures.logFailure(Futures.enter(loop, acquaintances::meet), "Meeting other nodes");
     Futures.enter(loop, () -> past.copyCheck().renew(loop)).join();
@@ -158,7 +165,8 @@ public final class NodeServer implements AutoCloseable {
   }
 
   /**
-   * Completes when a drain is over, and fails if the node is shut out. The process may then exit.
+   * Completes when a drain is over, and fails if the node is shut out or has outlived a restore.
+   * The process may then exit.
    */
   public CompletableFuture<Void> left() {
     return left;
@@ -172,6 +180,18 @@ public final class NodeServer implements AutoCloseable {
     }
     reloader.shutdown();
     threads.close();
+  }
+
+  /** It does not drain, because a node that starts would take its heartbeats for no restore. */
+  private void abandon(Throwable why) {
+    Thread.ofPlatform()
+        .name("abandon")
+        .start(
+            () -> {
+              LOG.error("{}", why.getMessage());
+              close();
+              left.completeExceptionally(why);
+            });
   }
 
   private CompletableFuture<Void> leave(Node served) {

@@ -1,6 +1,7 @@
 package dev.firth.server;
 
 import dev.firth.cluster.follow.CopyCheck;
+import dev.firth.cluster.follow.RestoreRecorder;
 import dev.firth.cluster.follow.Restores;
 import dev.firth.cluster.membership.StoredRoster;
 import dev.firth.runtime.Futures;
@@ -28,8 +29,8 @@ record StoreStart(Restores restores, CopyCheck copyCheck) {
         CopyCheck.read(storage),
         usesTokens ? holdIfUpgraded(loop, storage) : Futures.done(),
         (check, _) ->
-            Restores.open(
-                    loop, storage, check, () -> holdRestored(loop, storage, startMs, usesTokens))
+            new RestoreRecorder(loop, storage)
+                .open(check, () -> holdRestored(loop, storage, startMs, usesTokens))
                 .thenApply(restores -> new StoreStart(restores, check)));
   }
 

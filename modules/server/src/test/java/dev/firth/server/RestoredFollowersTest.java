@@ -41,9 +41,18 @@ final class RestoredFollowersTest {
         cluster.createTable(table, 2);
         write(before, table, 1);
       }
+      cluster.createTable("t.quiet", 2);
+      write(before, "t.quiet", 1);
+      Follower quiet = before.follow("t.quiet").fromEarliest();
+      LongStream.range(0, ROWS).forEach(_ -> quiet.next());
       cluster.createTable("t.single", 1);
       write(before, "t.single", 1);
       Map<String, byte[]> backup = cluster.backup();
+      cluster.set("t", "quiet", "firth.buckets", "4");
+      while (!quiet.position().contains("\"3\":")) {
+        assertThat(quiet.poll(Duration.ofMillis(100))).isEmpty();
+      }
+      POSITIONS.put("quiet", quiet.position());
       cluster.createTable("t.later", 1);
       write(before, "t.later", 2);
       for (String table : List.of("doubled", "redoubled")) {
@@ -90,6 +99,14 @@ final class RestoredFollowersTest {
   @Test
   void bucketsOfAnUndoneDoublingAreLeftOut() {
     assertGets("t.doubled", advised("t.doubled", POSITIONS.get("doubled")), 0);
+  }
+
+  /** Its stamp is older than the backup, since none of its offsets has moved. */
+  @Test
+  void soAreThoseThatBroughtNoRow() {
+    write(client, "t.quiet", 3);
+
+    assertGets("t.quiet", advised("t.quiet", POSITIONS.get("quiet")), 0);
   }
 
   @Test

@@ -4,7 +4,11 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -45,6 +49,25 @@ public final class CopyCheck {
                 Futures.logFailure(
                     storage.delete(found.stream().map(Listed::key).toList()),
                     "Deleting the objects of earlier starts"));
+  }
+
+  /** Puts a pair that disagrees. No store gives an object the time 0. */
+  static CompletableFuture<Void> markAsCopy(Loop loop, Storage storage) {
+    String key = PREFIX + loop.nonce();
+    return storage.putAll(Map.of(key, new byte[0], key + ".0", new byte[0]));
+  }
+
+  /**
+   * The store's time when a node first saw these copies. All that see them put the same object, and
+   * take its time. Empty if that is gone, as it is once the restore has been recorded.
+   */
+  CompletableFuture<Optional<Long>> firstSeenMs() {
+    Listed latest = Collections.max(copies(), Comparator.comparingLong(Listed::modifiedMs));
+    String key = latest.key() + "-seen-" + latest.modifiedMs();
+    return storage
+        .put(key, new byte[0])
+        .thenCompose(_ -> storage.listPage(key, ""))
+        .thenApply(own -> own.stream().findFirst().map(Listed::modifiedMs));
   }
 
   /** The objects that have another time than the one that was noted for them. */

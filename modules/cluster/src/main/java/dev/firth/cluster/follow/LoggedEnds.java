@@ -134,7 +134,7 @@ final class LoggedEnds {
   }
 
   /** A backup must open even if it is damaged, or has no cluster yet. */
-  private static <T> CompletableFuture<List<T>> orNone(CompletableFuture<List<T>> found) {
+  static <T> CompletableFuture<List<T>> orNone(CompletableFuture<List<T>> found) {
     return found.exceptionallyCompose(
         error ->
             switch (Futures.cause(error)) {

@@ -4,45 +4,36 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.firth.cluster.Member;
-import dev.firth.cluster.membership.Liveness;
-import dev.firth.cluster.membership.StoredRoster;
 import dev.firth.runtime.Batched;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
-import dev.firth.runtime.Loop;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.store.Stored;
-import dev.firth.tables.Head;
-import dev.firth.tables.iceberg.Keys;
-import dev.firth.wire.ErrorCode;
-import dev.firth.wire.FirthException;
+import dev.firth.tables.iceberg.Progress;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The restores of backups in a cluster's past. A restore gives offsets out again, so each begins an
- * epoch, and a position from an earlier epoch holds only as far as the backup went. The first nodes
- * that start on a copy record its restore, before any of them joins. Immutable, and safe for any
- * thread.
+ * epoch, and a position from an earlier epoch holds only as far as the backup went. The {@link
+ * RestoreRecorder} adds to them. Immutable, and safe for any thread.
  */
 public final class Restores {
   public static final Restores NONE = new Restores(List.of(), List.of());
@@ -106,92 +97,44 @@ public final class Restores {
         .thenApply(all -> new Restores(all, corrupt));
   }
 
-  /**
-   * Records a restore that nodes cannot notice, because the objects have kept their times. Fails,
-   * and writes nothing, if a node runs.
-   */
-  public static CompletableFuture<Void> add(Loop loop, Storage storage) {
-    return StoredRoster.members(storage)
-        .thenCompose(members -> requireStopped(loop, storage, members))
-        .thenCompose(
-            running ->
-                Futures.both(
-                    load(storage),
-                    CopyCheck.read(storage),
-                    (earlier, check) ->
-                        earlier.record(loop, storage, loop.wallMs(), running, check.copies())));
-  }
-
-  /**
-   * As {@link #load}, for a node that starts. If the store is a copy, that is first recorded as a
-   * restore. Any number of nodes may do so at once, and one may die at any step.
-   *
-   * @param prepare completes before the restore is recorded
-   */
-  public static CompletableFuture<Restores> open(
-      Loop loop, Storage storage, CopyCheck check, Supplier<CompletableFuture<Void>> prepare) {
-    List<Listed> copies = check.copies();
-    return load(storage)
-        .thenCompose(
-            earlier ->
-                copies.isEmpty() || copies.stream().anyMatch(earlier::hasRecorded)
-                    ? completedFuture(earlier)
-                    : earlier
-                        .recordCopy(loop, storage, copies, prepare)
-                        .thenCompose(_ -> load(storage)));
+  /** Whether these objects show a restore that is not among the recorded ones. */
+  boolean lack(List<Listed> copies) {
+    return !copies.isEmpty() && copies.stream().noneMatch(this::hasRecorded);
   }
 
   private boolean hasRecorded(Listed copy) {
     return all.stream().anyMatch(restore -> restore.copies().contains(CopyCheck.withTime(copy)));
   }
 
-  /**
-   * A restore stops every node. So if one runs, it has either recorded this restore just now, or a
-   * tool has rewritten the objects in place. Damage must not keep a backup from being opened.
-   */
-  private CompletableFuture<Void> recordCopy(
-      Loop loop, Storage storage, List<Listed> copies, Supplier<CompletableFuture<Void>> prepare) {
-    long copiedMs = copies.stream().mapToLong(Listed::modifiedMs).max().orElseThrow();
-    return StoredRoster.members(storage)
-        .thenCompose(members -> requireStopped(loop, storage, members))
-        .thenApply(Optional::of)
-        .exceptionallyCompose(
-            error ->
-                switch (Futures.cause(error)) {
-                  case DamagedException _ -> completedFuture(Optional.of(Set.of()));
-                  case FirthException e when e.code() == ErrorCode.NOT_FOUND ->
-                      completedFuture(Optional.of(Set.of()));
-                  case FirthException e when e.code() == ErrorCode.CONFLICT ->
-                      completedFuture(Optional.empty());
-                  default -> CompletableFuture.failedFuture(error);
-                })
-        .thenCompose(
-            running -> {
-              if (running.isEmpty()) {
-                return Futures.done();
-              }
-              LOG.warn(
-                  "The store was copied into place at {}, which counts as a restore",
-                  Instant.ofEpochMilli(copiedMs));
-              return prepare
-                  .get()
-                  .thenCompose(_ -> record(loop, storage, copiedMs, running.get(), copies));
-            });
+  /** Stores the restore that follows these, unless it is there. */
+  CompletableFuture<Void> add(
+      Storage storage,
+      long timeMs,
+      Set<String> running,
+      Map<UUID, List<Long>> offsets,
+      List<Listed> copies) {
+    int epoch = Math.max(epoch() + 1, Math.toIntExact((timeMs - EPOCHS_FROM_MS) / 1_000));
+    List<String> names = copies.stream().map(CopyCheck::withTime).toList();
+    return storage.put(PREFIX + epoch, Json.write(new Restore(epoch, running, offsets, names)));
   }
 
   /**
-   * Nodes that start together work out the same key, and only the first put counts. Its offsets are
-   * the backup's, as no node joins before that put.
+   * Whether the store has been restored since a node read these, whether or not another node has
+   * recorded that yet.
+   *
+   * @param atStart what that node found before it read these
    */
-  private CompletableFuture<Void> record(
-      Loop loop, Storage storage, long timeMs, Set<String> running, List<Listed> copies) {
-    int epoch = Math.max(epoch() + 1, Math.toIntExact((timeMs - EPOCHS_FROM_MS) / 1_000));
-    List<String> names = copies.stream().map(CopyCheck::withTime).toList();
-    return offsets(loop, storage)
+  public CompletableFuture<Boolean> areOutdated(Storage storage, CopyCheck atStart) {
+    // In this order, because copies are deleted only once their restore is recorded.
+    return CopyCheck.read(storage)
         .thenCompose(
-            offsets ->
-                storage.put(
-                    PREFIX + epoch, Json.write(new Restore(epoch, running, offsets, names))));
+            check ->
+                load(storage)
+                    .thenApply(
+                        now ->
+                            !now.all.stream().map(Restore::epoch).allMatch(this::has)
+                                || (lack(check.copies())
+                                    && !atStart.copies().containsAll(check.copies()))));
   }
 
   /** The current one, which is 0 in a cluster that was never restored. */
@@ -207,28 +150,62 @@ public final class Restores {
   }
 
   /**
-   * The offset below which a bucket has the rows that it had in an epoch. For the current epoch,
-   * that is the highest number.
+   * Judges a position from an epoch that has ended. It holds as far as the backup went, if the
+   * epoch is on record and the row is one that this table can have had. Any other position is of a
+   * past that the backup knows nothing of, or of another table of the same name.
    *
-   * @param start the answer if none of the bucket's rows is known to be from that epoch
+   * @param origin the offset at which the table began
+   * @return the row at which a reader goes on so as to skip nothing. Empty if it must go back to
+   *     the bucket's earliest row.
    */
-  public long endOf(int epoch, UUID table, int bucket, long start) {
-    return endsOf(epoch, table)
-        .map(ends -> bucket < ends.size() ? ends.get(bucket) : start)
-        .orElse(Long.MAX_VALUE);
+  public OptionalLong resume(int epoch, UUID table, long origin, int bucket, long row) {
+    List<Long> ends = endsOf(epoch, table).orElse(List.of());
+    // The name's next table begins at least this far above the last row of this one.
+    return bucket < 0
+            || bucket >= ends.size()
+            || row <= origin
+            || row - Collections.max(ends) >= Progress.ORIGIN_STEP / 2
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.min(row, ends.get(bucket)));
   }
 
   /**
-   * The same for each bucket that the table had in the backup, if a restore has ended the epoch.
-   * The list is empty if none of the table's rows is known to be from that epoch.
+   * For each bucket that a table had in the backup that ended an epoch, the offset below which it
+   * still has that epoch's rows. The list is empty if none of the table's rows is known to be from
+   * that epoch, and absent if the epoch goes on.
    */
-  Optional<List<Long>> endsOf(int epoch, UUID table) {
-    // An unknown epoch began with the restore of some other backup, which may have had no rows.
-    boolean known = epoch <= 0 || all.stream().anyMatch(restore -> restore.epoch() == epoch);
+  public Optional<List<Long>> endsOf(int epoch, UUID table) {
+    if (!has(epoch)) {
+      // It began with the restore of some other backup, which may have had no rows.
+      return Optional.of(List.of());
+    }
     return all.stream()
         .filter(restore -> restore.epoch() > epoch)
         .findFirst()
-        .map(next -> known ? next.offsets().getOrDefault(table, List.of()) : List.of());
+        .map(next -> next.offsets().getOrDefault(table, List.of()));
+  }
+
+  /** The first epoch whose rows in a table are still all those below these offsets, by bucket. */
+  int firstEpochWith(UUID table, Map<Integer, Long> offsets) {
+    int epoch = 0;
+    for (Restore next : all) {
+      List<Long> ends = next.offsets().getOrDefault(table, List.of());
+      if (offsets.entrySet().stream()
+          .allMatch(at -> at.getKey() < ends.size() && at.getValue() <= ends.get(at.getKey()))) {
+        break;
+      }
+      epoch = next.epoch();
+    }
+    return epoch;
+  }
+
+  /** Whether a table is older than the last restore. */
+  public boolean broughtBack(UUID table) {
+    return !all.isEmpty() && all.getLast().offsets().containsKey(table);
+  }
+
+  private boolean has(int epoch) {
+    return epoch <= 0 || all.stream().anyMatch(restore -> restore.epoch() == epoch);
   }
 
   /** Whether a backup that was restored may have been taken while this incarnation ran. */
@@ -240,62 +217,6 @@ public final class Restores {
   /** The key of a corrupt record, which may have named any incarnation as running. */
   Optional<String> corruptKey() {
     return corrupt.stream().findFirst();
-  }
-
-  private static CompletableFuture<Set<String>> requireStopped(
-      Loop loop, Storage storage, List<Member> members) {
-    return Liveness.firstHeard(loop, storage, members)
-        .thenCompose(
-            heard -> {
-              if (heard.isPresent()) {
-                throw new FirthException(
-                    ErrorCode.CONFLICT,
-                    "%s at %s is running. Mark a restore before any node is started"
-                        .formatted(heard.get().name(), heard.get().url()));
-              }
-              return Liveness.live(storage, members);
-            })
-        .thenApply(
-            live ->
-                live.stream().map(each -> each.value().member().id()).collect(Collectors.toSet()));
-  }
-
-  private static CompletableFuture<Map<UUID, List<Long>>> offsets(Loop loop, Storage storage) {
-    return storage
-        .list(Keys.HEADS)
-        .thenCompose(
-            heads -> Batched.flatMap(heads, Batched.RECORDS, head -> tableAt(storage, head.key())))
-        .thenCombine(
-            LoggedEnds.read(loop, storage),
-            (tables, logged) ->
-                tables.stream()
-                    .collect(
-                        Collectors.toMap(
-                            Head.Table::uuid, table -> ends(table, logged), (one, _) -> one)));
-  }
-
-  private static List<Long> ends(Head.Table table, Map<LoggedEnds.Bucket, Long> logged) {
-    List<Long> committed = table.progress().offsets();
-    return IntStream.range(0, committed.size())
-        .mapToObj(
-            n ->
-                Math.max(
-                    committed.get(n),
-                    logged.getOrDefault(new LoggedEnds.Bucket(table.uuid(), n), 0L)))
-        .toList();
-  }
-
-  /** A damaged head gives no table, so that the table's consumers go back to its earliest row. */
-  private static CompletableFuture<List<Head.Table>> tableAt(Storage storage, String key) {
-    return storage
-        .get(key)
-        .thenApply(
-            found -> Stored.require(key, found, Head.class).value().visible().stream().toList())
-        .exceptionallyCompose(
-            error ->
-                Futures.cause(error) instanceof DamagedException
-                    ? completedFuture(List.of())
-                    : CompletableFuture.failedFuture(error));
   }
 
   /** A corrupt record stands for a backup that had no rows, and its key is added to the list. */

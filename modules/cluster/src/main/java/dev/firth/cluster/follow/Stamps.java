@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -55,9 +56,22 @@ public final class Stamps {
 
   /** The stamp for an answer whose rows have been read. */
   public String now() {
+    return now(restores.epoch());
+  }
+
+  /**
+   * The same for an answer that takes a follower no further than these offsets, in all its buckets.
+   * The stamp names the first epoch that had every row below them, since a later restore may know
+   * nothing of the epochs after that.
+   */
+  public String now(UUID table, Map<Integer, Long> offsets) {
+    return now(restores.firstEpochWith(table, offsets));
+  }
+
+  private String now(int epoch) {
     Stamp own = lastHeartbeat.get();
     known.put(own.incarnation(), Long.MAX_VALUE);
-    return own.incarnation() + "-" + own.counter() + "-" + restores.epoch();
+    return own.incarnation() + "-" + own.counter() + "-" + epoch;
   }
 
   /** Whether the store is a copy from before the stamp. */
@@ -80,8 +94,8 @@ public final class Stamps {
   }
 
   /**
-   * For an undone stamp, the offset below which each of the backup's buckets still has the rows
-   * that were read. It is empty if the restore is not on record, or if the stamp is of release
+   * The offset below which each bucket of the backup that ended the stamp's epoch still has the
+   * rows that were read. It is empty if the restore is not on record, or if the stamp is of release
    * 0.5.0 and has no epoch.
    */
   public Optional<List<Long>> keptBelow(String text, StreamTable table) {

@@ -6,6 +6,7 @@ import dev.firth.cluster.Member;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Timing;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
 import dev.firth.store.Stored;
 import java.util.List;
@@ -30,15 +31,27 @@ public final class Liveness {
                                 : heardWithin(loop, storage, before, Timing.SPARE_BEAT_MS)));
   }
 
-  /** The records of those that have neither left nor been taken over. */
+  /**
+   * The records of those that have neither left nor been taken over. A damaged record is left out:
+   * its node cannot swap it, and so has stopped beating.
+   */
   public static CompletableFuture<List<Stored<NodeRecord>>> live(
       Storage storage, List<Member> members) {
-    return Futures.map(members, member -> NodeRecord.read(storage, member.id()))
+    return Futures.map(members, member -> readable(storage, member))
         .thenApply(
             all ->
                 all.stream()
+                    .flatMap(Optional::stream)
                     .filter(record -> record.value().state() == NodeRecord.State.LIVE)
                     .toList());
+  }
+
+  private static CompletableFuture<Optional<Stored<NodeRecord>>> readable(
+      Storage storage, Member member) {
+    return NodeRecord.read(storage, member.id())
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            Futures.catching(DamagedException.class, _ -> completedFuture(Optional.empty())));
   }
 
   private static CompletableFuture<Optional<Member>> heardWithin(

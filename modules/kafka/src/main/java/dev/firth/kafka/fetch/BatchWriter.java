@@ -5,6 +5,7 @@ import dev.firth.rowformat.LoggedRows;
 import dev.firth.rowformat.RowBytes;
 import dev.firth.rows.JsonRowWriter;
 import dev.firth.tables.BucketPage;
+import dev.firth.tables.StreamTable;
 import dev.firth.wire.FirthException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -67,7 +68,7 @@ final class BatchWriter {
             RecordBatch.NO_SEQUENCE,
             /* isTransactional= */ false,
             /* isControlBatch= */ false,
-            shift.epoch(),
+            shift.epochIn(page.table().origin()),
             Integer.MAX_VALUE);
   }
 
@@ -86,7 +87,7 @@ final class BatchWriter {
       return null;
     }
     return page.rows().isEmpty()
-        ? new Batch(gapUpTo(page.next(), shift), page.next(), List.of())
+        ? new Batch(gapUpTo(page.next(), page.table(), shift), page.next(), List.of())
         : new BatchWriter(page, shift, columns, maxBytes, memory).fill(maxBytes, maxAloneBytes);
   }
 
@@ -94,11 +95,11 @@ final class BatchWriter {
    * A control record at the gap's last offset moves a client past it, and no application sees it.
    * librdkafka would take batches without records for a record that is too large to fetch.
    */
-  static MemoryRecords gapUpTo(long next, OffsetShift shift) {
+  static MemoryRecords gapUpTo(long next, StreamTable table, OffsetShift shift) {
     return MemoryRecords.withEndTransactionMarker(
         shift.toKafka(next) - 1,
         RecordBatch.NO_TIMESTAMP,
-        shift.epoch(),
+        shift.epochIn(table.origin()),
         /* producerId= */ 0,
         /* producerEpoch= */ (short) 0,
         new EndTransactionMarker(ControlRecordType.COMMIT, /* coordinatorEpoch= */ 0));

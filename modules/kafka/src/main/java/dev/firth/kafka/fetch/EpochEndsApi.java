@@ -64,7 +64,7 @@ public final class EpochEndsApi {
   private CompletableFuture<OffsetForLeaderTopicResult> answer(
       OffsetForLeaderTopic topic, Call call) {
     boolean current =
-        topic.partitions().stream().allMatch(asked -> asked.leaderEpoch() >= shift.epoch());
+        topic.partitions().stream().allMatch(asked -> asked.leaderEpoch() == shift.epoch());
     CompletableFuture<Function<OffsetForLeaderPartition, CompletableFuture<Long>>> ends =
         current
             ? completedFuture(_ -> completedFuture(Long.MAX_VALUE))
@@ -79,7 +79,11 @@ public final class EpochEndsApi {
                       ListOffsetsApi.ANSWER_MS,
                       "Finding an offset",
                       ends.thenCompose(end -> end.apply(asked)))
-                  .thenApply(end -> answer.setEndOffset(end).setLeaderEpoch(asked.leaderEpoch()))
+                  .thenApply(
+                      end ->
+                          answer
+                              .setEndOffset(end)
+                              .setLeaderEpoch(Math.min(asked.leaderEpoch(), shift.epoch())))
                   .exceptionally(error -> answer.setErrorCode(ReadErrors.of(error).code()));
             })
         .thenApply(new OffsetForLeaderTopicResult().setTopic(topic.topic())::setPartitions);

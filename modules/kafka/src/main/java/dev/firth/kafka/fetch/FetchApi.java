@@ -28,7 +28,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -52,7 +51,7 @@ public final class FetchApi {
   private static final long MOVE_WAIT_MS = 100;
 
   /** A partition that may be read, and its part of the answer. */
-  private record Wanted(Cursor cursor, int maxBytes, PartitionData answer) {}
+  private record Wanted(Cursor cursor, long offset, int maxBytes, PartitionData answer) {}
 
   private record Found(Wanted wanted, BucketPage page) {}
 
@@ -63,6 +62,7 @@ public final class FetchApi {
   private final Positions positions;
   private final BodyBudget budget;
   private final OffsetShift shift;
+  private final StrayOffsets strays;
 
   /** {@code budget} is for the rows that are read ahead. */
   public FetchApi(
@@ -79,6 +79,7 @@ public final class FetchApi {
     this.node = services.node();
     this.redirects = redirects;
     this.budget = budget;
+    this.strays = new StrayOffsets(loop, node.reader(), shift);
   }
 
   public Api<?> api() {
@@ -148,14 +149,16 @@ public final class FetchApi {
         ofTopic.partitions().add(data);
         if (refusal == Errors.NONE && shift.isOld(partition.fetchOffset())) {
           table = table == null ? ListOffsetsApi.lookUp(node, lookups, topic.topic(), call) : table;
-          moves.add(moveOn(table, partition.fetchOffset(), data));
+          moves.add(strays.answer(table, partition.fetchOffset(), data));
         } else if (refusal == Errors.NONE) {
           Cursor cursor =
               cursors.seek(
                   TableName.parse(topic.topic()),
                   partition.partition(),
                   shift.toRow(partition.fetchOffset()));
-          wanted.put(cursor, new Wanted(cursor, partition.partitionMaxBytes(), data));
+          wanted.put(
+              cursor,
+              new Wanted(cursor, partition.fetchOffset(), partition.partitionMaxBytes(), data));
         }
       }
     }
@@ -168,25 +171,24 @@ public final class FetchApi {
         .thenCompose(_ -> cursors.await(List.copyOf(wanted.keySet()), request.minBytes(), waitMs))
         .thenCompose(
             _ -> fill(wanted.values(), Math.min(request.maxBytes(), MAX_ANSWER_BYTES), call))
+        .thenCompose(_ -> judgeOutOfRange(wanted.values(), call))
         .thenApply(_ -> answer);
   }
 
-  /** Answers an offset from before a restore with a gap that ends where its consumer goes on. */
-  private CompletableFuture<?> moveOn(
-      CompletableFuture<StreamTable> table, long offset, PartitionData answer) {
-    int bucket = answer.partitionIndex();
-    CompletableFuture<Long> next =
-        table.thenCompose(
-            found -> {
-              ListOffsetsApi.requireBucket(found, bucket);
-              OptionalLong row = shift.resume(offset, found.ref().uuid(), bucket);
-              return row.isPresent()
-                  ? completedFuture(row.getAsLong())
-                  : node.reader().earliest(found.ref(), bucket);
-            });
-    return Futures.within(loop, ListOffsetsApi.ANSWER_MS, "Finding an offset", next)
-        .thenApply(row -> answer.setRecords(BatchWriter.gapUpTo(row, shift)))
-        .exceptionally(error -> answer.setErrorCode(ReadErrors.of(error).code()));
+  /** Only the table tells why an offset is out of range, so it is looked up after the failure. */
+  private CompletableFuture<Void> judgeOutOfRange(Collection<Wanted> all, Call call) {
+    Map<TableName, CompletableFuture<StreamTable>> tables = new HashMap<>();
+    return Futures.each(
+        all.stream()
+            .filter(wanted -> wanted.answer().errorCode() == Errors.OFFSET_OUT_OF_RANGE.code())
+            .toList(),
+        wanted ->
+            strays.answer(
+                tables.computeIfAbsent(
+                    wanted.cursor().topic.name,
+                    name -> ListOffsetsApi.lookUp(node, lookups, name.toString(), call)),
+                wanted.offset(),
+                wanted.answer()));
   }
 
   /**

@@ -91,14 +91,14 @@ public final class ListOffsetsApi {
   }
 
   private CompletableFuture<ListOffsetsTopicResponse> list(ListOffsetsTopic topic, Call call) {
-    int epoch = call.version() >= FIRST_VERSION_WITH_EPOCH ? shift.epoch() : -1;
+    boolean withEpoch = call.version() >= FIRST_VERSION_WITH_EPOCH;
     CompletableFuture<StreamTable> table = lookUp(node, lookups, topic.name(), call);
-    return Futures.map(topic.partitions(), partition -> answer(table, partition, epoch))
+    return Futures.map(topic.partitions(), partition -> answer(table, partition, withEpoch))
         .thenApply(new ListOffsetsTopicResponse().setName(topic.name())::setPartitions);
   }
 
   private CompletableFuture<ListOffsetsPartitionResponse> answer(
-      CompletableFuture<StreamTable> table, ListOffsetsPartition asked, int epoch) {
+      CompletableFuture<StreamTable> table, ListOffsetsPartition asked, boolean withEpoch) {
     var answer = new ListOffsetsPartitionResponse().setPartitionIndex(asked.partitionIndex());
     var position =
         table.thenCompose(found -> find(found, asked.partitionIndex(), asked.timestamp()));
@@ -108,7 +108,7 @@ public final class ListOffsetsApi {
                 answer
                     .setOffset(shift.toKafka(found.offset()))
                     .setTimestamp(found.timestampMs())
-                    .setLeaderEpoch(epoch))
+                    .setLeaderEpoch(withEpoch ? shift.epochIn(table.join().origin()) : -1))
         .exceptionally(
             error -> answer.setErrorCode(TopicErrors.of(error, ReadErrors.RETRY).code()));
   }

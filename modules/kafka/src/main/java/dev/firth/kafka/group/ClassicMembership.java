@@ -116,9 +116,13 @@ final class ClassicMembership implements Membership {
     members = new ClassicMembers(saved.members(), saved.silentMs(), clockMs);
   }
 
+  boolean wasUsed() {
+    return generation > 0 || !members.isEmpty();
+  }
+
   /** Null if it has never had a member. */
   @Nullable Saved save() {
-    return generation == 0 && members.isEmpty()
+    return !wasUsed()
         ? null
         : new Saved(
             generation,

@@ -18,12 +18,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A group's members and offsets, in memory. It does no I/O and sets no timer. */
 final class Group {
+  /** Within this time of a coordinator's start, members from before a restore have joined again. */
+  private static final long REJOIN_MS = 300_000;
+
   private final String id;
+  private final LongSupplier clockMs;
   private final ClassicMembership classic;
   private final ConsumerMembership consumer;
   private final Offsets offsets;
   private final CommitOrder commits;
   private @Nullable String owner;
+  private boolean lostOffsets;
 
   Group(
       String id,
@@ -34,7 +39,9 @@ final class Group {
       CommitOrder commits) {
     this.commits = commits;
     this.id = id;
+    this.clockMs = clockMs;
     owner = saved.owner();
+    lostOffsets = saved.lostOffsets();
     classic =
         new ClassicMembership(
             requireNonNullElse(saved.classic(), ClassicMembership.Saved.NEW),
@@ -67,7 +74,7 @@ final class Group {
 
   GroupRecord.State save() {
     return new GroupRecord.State(
-        classic.save(), consumer.save(), offsets.save(), commits.save(), owner);
+        classic.save(), consumer.save(), offsets.save(), commits.save(), owner, lostOffsets);
   }
 
   Offsets offsets() {
@@ -160,6 +167,20 @@ final class Group {
   }
 
   /**
+   * Notes that a client takes itself for a member, in a restored cluster. If nobody has joined
+   * since the restore, it is from before, and the backup may lack its offsets. Without one, a
+   * client that is set to "latest" would skip rows. So partitions without an offset are read from
+   * their first row: the backup's end would not do for a client that had yet to get there.
+   */
+  void noteMemberOfUndonePast(Sender sender) {
+    if (!classic.wasUsed() && !consumer.wasUsed()) {
+      requireAccess(sender, "");
+      lostOffsets = true;
+      offsets.readFromStart();
+    }
+  }
+
+  /**
    * Notes that members are about to read a table. It goes by the partitions that they have been
    * assigned, since their leader may not have heard of a doubling yet.
    */
@@ -168,6 +189,9 @@ final class Group {
         offsets.tables().contains(topic.name()) ? 0 : members().assignedPartitions(topic.name());
     if (partitions > 0) {
       offsets.begin(topic, Math.min(partitions, topic.partitions()));
+      if (lostOffsets) {
+        offsets.readFromStart();
+      }
     }
   }
 
@@ -195,6 +219,9 @@ final class Group {
     }
     if (!exists()) {
       owner = null;
+    }
+    if (!members().isEmpty() && clockMs.getAsLong() >= REJOIN_MS) {
+      lostOffsets = false;
     }
     commits.forget(
         client ->

@@ -32,7 +32,7 @@ record GroupRecord(
 
   /** What a group that was never used stands for. */
   static final GroupRecord ABSENT =
-      new GroupRecord(FORMAT, 0, "", "", 0, 0, new State(null, null, Map.of(), null, null));
+      new GroupRecord(FORMAT, 0, "", "", 0, 0, new State(null, null, Map.of(), null, null, false));
 
   /**
    * The members, under at most one of Kafka's two protocols, and the offsets.
@@ -40,6 +40,7 @@ record GroupRecord(
    * @param tables by name
    * @param rewoundMs the cluster's time of day when an offset was last lowered or deleted
    * @param owner see {@link Sender.User#subject}
+   * @param lostOffsets see {@link Group#noteMemberOfUndonePast}
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record State(
@@ -47,7 +48,8 @@ record GroupRecord(
       ConsumerMembership.@Nullable Saved consumer,
       Map<String, Offsets.Table> tables,
       @Nullable Long rewoundMs,
-      @Nullable String owner) {}
+      @Nullable String owner,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lostOffsets) {}
 
   GroupRecord {
     if (format != FORMAT) {
@@ -62,7 +64,8 @@ record GroupRecord(
   State stateIn(int currentEpoch) {
     return epoch == currentEpoch
         ? state
-        : new State(null, null, state.tables(), state.rewoundMs(), state.owner());
+        : new State(
+            null, null, state.tables(), state.rewoundMs(), state.owner(), state.lostOffsets());
   }
 
   static String key(String group) {

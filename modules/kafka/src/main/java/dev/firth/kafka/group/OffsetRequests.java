@@ -42,11 +42,9 @@ final class OffsetRequests {
   private static final Committed NO_OFFSET = new Committed(OffsetFetchResponse.INVALID_OFFSET, "");
 
   private final Topics topics;
-  private final Restores restores;
   private final OffsetShift shift;
 
   OffsetRequests(Topics topics, Restores restores) {
-    this.restores = restores;
     this.shift = new OffsetShift(restores);
     this.topics = topics;
   }
@@ -125,11 +123,9 @@ final class OffsetRequests {
   private long toRow(Topic topic, OffsetCommitRequestPartition partition) {
     int index = partition.partitionIndex();
     long offset = partition.committedOffset();
-    long start = topic.has(index) ? topic.starts().get(index) : offset;
-    long row = shift.resume(offset, topic.uuid(), index).orElse(start);
-    // Only the leader epoch shows a restore by release 0.5.0, which did not shift offsets.
-    int epoch = partition.committedLeaderEpoch();
-    return epoch < 0 ? row : Math.min(row, restores.endOf(epoch, topic.uuid(), index, start));
+    return shift
+        .resume(offset, partition.committedLeaderEpoch(), topic.uuid(), topic.origin(), index)
+        .orElse(topic.has(index) ? topic.starts().get(index) : offset);
   }
 
   private static OffsetCommitResponseData commit(
@@ -235,7 +231,8 @@ final class OffsetRequests {
               new OffsetFetchResponsePartitions()
                   .setPartitionIndex(index)
                   .setCommittedOffset(shift.toKafka(committed.offset()))
-                  .setCommittedLeaderEpoch(committed.offset() < 0 ? -1 : shift.epoch())
+                  .setCommittedLeaderEpoch(
+                      topic == null || committed.offset() < 0 ? -1 : shift.epochIn(topic.origin()))
                   .setMetadata(committed.metadata())
                   .setErrorCode(error.code()));
     }

@@ -30,7 +30,8 @@ final class Offsets {
   /**
    * The offsets in one table.
    *
-   * @param partitions how many it had when the group began to read it
+   * @param partitions how many it had when the group began to read it, or 0 if a restore has lost
+   *     that
    */
   record Table(UUID uuid, int partitions, SortedMap<Integer, Committed> offsets) {
     /** A partition counts once it has an offset, or if it came after the group began. */
@@ -90,6 +91,11 @@ final class Offsets {
           topic.name(),
           new Table(topic.uuid(), Math.max(partitions, topic.firstPartitions()), new TreeMap<>()));
     }
+  }
+
+  /** Makes the group read every partition in which it has no offset from the first row. */
+  void readFromStart() {
+    tables.replaceAll((_, table) -> new Table(table.uuid(), 0, table.offsets()));
   }
 
   void commit(Topic topic, int partition, Committed committed) {

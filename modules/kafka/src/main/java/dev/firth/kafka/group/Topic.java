@@ -14,6 +14,11 @@ record Topic(String name, UUID uuid, int firstPartitions, List<Long> starts) {
     return starts.size();
   }
 
+  /** The offset at which the table began. */
+  long origin() {
+    return starts.getFirst();
+  }
+
   ConsumerMembership.Shape shape() {
     return new ConsumerMembership.Shape(uuid, partitions());
   }
@@ -26,6 +31,6 @@ record Topic(String name, UUID uuid, int firstPartitions, List<Long> starts) {
    * Whether the offset is one of a dropped table of this name. 0 stands for a partition's start.
    */
   boolean isOfPredecessor(int partition, long offset) {
-    return (offset > 0 || !has(partition)) && offset < starts.getFirst();
+    return (offset > 0 || !has(partition)) && offset < origin();
   }
 }

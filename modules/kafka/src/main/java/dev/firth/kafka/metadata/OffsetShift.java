@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Converts between Kafka's offsets and rows' {@code _offset}s.
@@ -16,9 +17,6 @@ import java.util.UUID;
  * Immutable.
  */
 public final class OffsetShift {
-  /** No bucket takes this many rows in a second, which is the unit of epochs. */
-  private static final long MAX_ROWS_PER_SECOND = 1 << 24;
-
   private final Restores restores;
 
   /** By epoch. */
@@ -41,12 +39,21 @@ public final class OffsetShift {
     return restores.epoch();
   }
 
+  /**
+   * The leader epoch that positions in a table carry. A client asks where such an epoch ends
+   * without showing its offset, so the answer cannot tell a table from a later one of its name. A
+   * table that has a predecessor therefore gives none, and its positions are judged by a Fetch.
+   */
+  public int epochIn(long origin) {
+    return origin == 0 ? epoch() : RecordBatch.NO_PARTITION_LEADER_EPOCH;
+  }
+
   /** A negative number is no offset, and stays as it is. */
   public long toKafka(long rowOffset) {
     return rowOffset < 0 ? rowOffset : base + rowOffset;
   }
 
-  /** Whether a client got this offset before the last restore. */
+  /** Whether an offset's size alone shows that a client got it before the last restore. */
   public boolean isOld(long kafkaOffset) {
     return kafkaOffset >= 0 && kafkaOffset < base;
   }
@@ -57,21 +64,35 @@ public final class OffsetShift {
   }
 
   /**
-   * The row at which a consumer with any offset goes on so as to skip nothing. Empty if it must go
-   * back to the bucket's earliest row.
+   * Whether a client got an offset before the last restore. A table's origin may exceed the step
+   * from one base to the next, so an old offset may also lie between the base and the first row.
    */
-  public OptionalLong resume(long kafkaOffset, UUID table, int bucket) {
-    if (!isOld(kafkaOffset)) {
-      return OptionalLong.of(toRow(kafkaOffset));
+  public boolean isOld(long kafkaOffset, UUID table, long origin) {
+    return kafkaOffset >= 0
+        && kafkaOffset < base + (base > 0 && restores.broughtBack(table) ? origin : 0);
+  }
+
+  /**
+   * The row at which a consumer with any position goes on so as to skip nothing. Empty if it must
+   * go back to the bucket's earliest row.
+   *
+   * @param leaderEpoch negative if the position has none
+   */
+  public OptionalLong resume(
+      long kafkaOffset, int leaderEpoch, UUID table, long origin, int bucket) {
+    if (kafkaOffset < 0) {
+      return OptionalLong.of(kafkaOffset);
     }
-    Map.Entry<Long, Integer> then = epochs.floorEntry(kafkaOffset);
-    long row = kafkaOffset - then.getKey();
-    long end = restores.endOf(then.getValue(), table, bucket, -1);
-    long seconds = (long) bases.higherKey(then.getValue()) - then.getValue();
-    // An offset that this epoch cannot have reached follows a restore that the backup never saw.
-    return kafkaOffset == 0 || end < 0 || row > end + seconds * MAX_ROWS_PER_SECOND
-        ? OptionalLong.empty()
-        : OptionalLong.of(Math.min(row, end));
+    Map.Entry<Long, Integer> bySize = epochs.floorEntry(kafkaOffset);
+    long itsBase = bySize.getKey();
+    // Only the leader epoch shows a restore that shifted nothing, or one that is not on record.
+    int epoch =
+        leaderEpoch >= 0 && bases.getOrDefault(leaderEpoch, itsBase) == itsBase
+            ? leaderEpoch
+            : bySize.getValue();
+    return epoch == epoch() && !isOld(kafkaOffset, table, origin)
+        ? OptionalLong.of(kafkaOffset - itsBase)
+        : restores.resume(epoch, table, origin, bucket, kafkaOffset - itsBase);
   }
 
   /**
@@ -79,10 +100,13 @@ public final class OffsetShift {
    * if it may have kept none.
    */
   public OptionalLong endOf(int leaderEpoch, UUID table, int bucket) {
-    long end = restores.endOf(leaderEpoch, table, bucket, -1);
-    if (end < 0) {
-      return OptionalLong.empty();
-    }
-    return OptionalLong.of(end == Long.MAX_VALUE ? end : end + bases.getOrDefault(leaderEpoch, 0L));
+    return restores
+        .endsOf(leaderEpoch, table)
+        .map(
+            ends ->
+                bucket < ends.size()
+                    ? OptionalLong.of(ends.get(bucket) + bases.getOrDefault(leaderEpoch, 0L))
+                    : OptionalLong.empty())
+        .orElse(OptionalLong.of(Long.MAX_VALUE));
   }
 }

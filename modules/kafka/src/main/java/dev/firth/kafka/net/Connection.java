@@ -129,6 +129,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     try {
       sendAnswers();
       while (takesRequests()
+          && isCaughtUp()
           && frames.next(apis.sasl().callerOf(session) != null)
               instanceof FrameReader.Frame frame) {
         start(frame);
@@ -142,6 +143,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } finally {
       advancing = false;
     }
+  }
+
+  /** After a pause of the node, requests wait until it has read the store. Throws if it cannot. */
+  private boolean isCaughtUp() {
+    CompletableFuture<Void> caughtUp = apis.sasl().afterPause();
+    if (!caughtUp.isDone()) {
+      session.pauseUntil(caughtUp);
+      return false;
+    }
+    caughtUp.join();
+    return true;
   }
 
   private boolean takesRequests() {

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.server.auth.Caller;
+import dev.firth.server.auth.Freshness;
 import dev.firth.server.auth.Gate;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
@@ -64,6 +66,11 @@ final class Sasl {
             2,
             SaslAuthenticateRequestData.class,
             (request, call) -> completedFuture(authenticate(request, call))));
+  }
+
+  /** Completes when the node may serve clients. See {@link Freshness#afterPause}. */
+  CompletableFuture<Void> afterPause() {
+    return gate.freshness().afterPause();
   }
 
   /** Null if the connection needs a token and has shown none. */

@@ -10,7 +10,8 @@ import static dev.firth.kafka.group.Requests.leave;
 import static dev.firth.kafka.group.Requests.sender;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.firth.cluster.follow.Restores;
+import dev.firth.cluster.follow.CopyCheck;
+import dev.firth.cluster.follow.RestoreRecorder;
 import dev.firth.kafka.net.Session;
 import dev.firth.kafka.net.Sessions;
 import dev.firth.runtime.Futures;
@@ -177,12 +178,7 @@ class CommittedOffsetsTest extends GroupStories {
   void aRestoreEndsEveryMembershipAndKeepsTheOffsets() {
     accept(commit(0, 2));
     JoinGroupResponseData joined = joinAlone();
-    loop.await(node.storage.put("roster", Json.write(Map.of("format", 5, "members", List.of()))));
-    loop.await(Restores.add(loop, node.storage));
-    cluster.restores = loop.await(Restores.load(node.storage));
-    long base = (long) cluster.restores.epoch() << 32;
-    cluster.nodes.replaceAll(stopped -> new SimulatedNode(cluster, stopped.port));
-    failOver();
+    long base = restore();
 
     assertThat(cluster.offsets(node, 0)).containsExactly(base + 2);
     expect(
@@ -197,6 +193,43 @@ class CommittedOffsetsTest extends GroupStories {
         commit(0, base + 3)
             .setMemberId(again.memberId())
             .setGenerationIdOrMemberEpoch(again.generationId()));
+  }
+
+  /** Given no offset, a client that is set to "latest" would skip what came before it rejoined. */
+  @Test
+  void aGroupThatTheBackupLacksReadsFromTheStartIfAnOldMemberShowsUp() {
+    long base = restore();
+    expect(
+        Errors.UNKNOWN_MEMBER_ID,
+        commit(0, 5).setMemberId("from before").setGenerationIdOrMemberEpoch(3));
+    failOver();
+    assertThat(cluster.offsets(node, 0)).containsExactly(-1L);
+    joinAlone();
+
+    assertThat(cluster.offsets(node, 0, 3)).containsExactly(base, base);
+  }
+
+  @Test
+  void aNewGroupHasNoOffsetsAfterARestoreThoughItLosesAMember() {
+    restore();
+    joinAlone();
+    expect(
+        Errors.UNKNOWN_MEMBER_ID,
+        commit(0, 5).setMemberId("evicted").setGenerationIdOrMemberEpoch(1));
+
+    assertThat(cluster.offsets(node, 0)).containsExactly(-1L);
+  }
+
+  /** Restarts the nodes as on a copy of the store, and gives the base of Kafka's offsets. */
+  private long restore() {
+    RestoreRecorder recorder = new RestoreRecorder(loop, node.storage);
+    loop.await(node.storage.put("roster", Json.write(Map.of("format", 5, "members", List.of()))));
+    loop.await(recorder.mark());
+    cluster.restores =
+        loop.await(recorder.open(loop.await(CopyCheck.read(node.storage)), Futures::done));
+    cluster.nodes.replaceAll(stopped -> new SimulatedNode(cluster, stopped.port));
+    failOver();
+    return (long) cluster.restores.epoch() << 32;
   }
 
   @Test

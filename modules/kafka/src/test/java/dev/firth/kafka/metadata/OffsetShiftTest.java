@@ -23,7 +23,7 @@ class OffsetShiftTest {
     OffsetShift shift = restore(MONDAY, 5, "");
 
     assertThat(shift.toKafka(7)).isEqualTo(7);
-    assertThat(shift.resume(7, TABLE, 0)).hasValue(7);
+    assertThat(shift.resume(7, -1, TABLE, 0, 0)).hasValue(7);
     assertThat(shift.endOf(0, TABLE, 0)).hasValue(5);
   }
 
@@ -32,8 +32,8 @@ class OffsetShiftTest {
     restore(MONDAY, 5, "");
     OffsetShift shift = restore(TUESDAY, 20);
 
-    assertThat(shift.resume(7, TABLE, 0)).hasValue(7);
-    assertThat(shift.resume(25, TABLE, 0)).hasValue(20);
+    assertThat(shift.resume(7, -1, TABLE, 0, 0)).hasValue(7);
+    assertThat(shift.resume(25, -1, TABLE, 0, 0)).hasValue(20);
     assertThat(shift.endOf(0, TABLE, 0)).hasValue(5);
   }
 
@@ -42,7 +42,7 @@ class OffsetShiftTest {
     restore(MONDAY, 5);
     OffsetShift shift = restore(TUESDAY, 20);
 
-    assertThat(shift.resume(base(MONDAY) + 100_000_000_000L, TABLE, 0)).hasValue(20);
+    assertThat(shift.resume(base(MONDAY) + 4_000_000_000L, -1, TABLE, 0, 0)).hasValue(20);
     assertThat(shift.endOf(MONDAY, TABLE, 0)).hasValue(base(MONDAY) + 20);
   }
 
@@ -50,9 +50,41 @@ class OffsetShiftTest {
   void anOffsetOfWhichTheBackupKnowsNothingGoesBackToTheEarliestRow() {
     OffsetShift shift = restore(TUESDAY, 20);
 
-    assertThat(shift.resume(base(MONDAY) + 7, TABLE, 0)).isEmpty();
-    assertThat(shift.resume(7, TABLE, 1)).isEmpty();
-    assertThat(shift.resume(7, new UUID(2, 2), 0)).isEmpty();
+    assertThat(shift.resume(base(MONDAY) + 7, -1, TABLE, 0, 0)).isEmpty();
+    assertThat(shift.resume(7, -1, TABLE, 0, 1)).isEmpty();
+    assertThat(shift.resume(7, -1, new UUID(2, 2), 0, 0)).isEmpty();
+  }
+
+  @Test
+  void soDoesAnOffsetOfAnotherTableOfTheSameName() {
+    long origin = 10_000_000_000L;
+    OffsetShift shift = restore(TUESDAY, origin + 20);
+
+    assertThat(shift.resume(origin + 25, -1, TABLE, origin, 0)).hasValue(origin + 20);
+    assertThat(shift.resume(2 * origin + 5, -1, TABLE, origin, 0)).isEmpty();
+    assertThat(shift.resume(5, -1, TABLE, origin, 0)).isEmpty();
+  }
+
+  @Test
+  void anOldOffsetMayExceedTheBaseIfItsTableBeginsHigh() {
+    long origin = 100_000_000_000_000L;
+    OffsetShift shift = restore(MONDAY + 60, origin + 20);
+    long old = base(MONDAY) + origin + 25;
+
+    assertThat(shift.isOld(old, TABLE, origin)).isTrue();
+    assertThat(shift.resume(old, -1, TABLE, origin, 0)).isEmpty();
+    assertThat(shift.isOld(shift.toKafka(origin), TABLE, origin)).isFalse();
+  }
+
+  @Test
+  void aLeaderEpochCountsOnlyIfTheOffsetCanBeOfIt() {
+    OffsetShift shift = restore(TUESDAY, 20);
+    long current = shift.toKafka(30);
+
+    assertThat(shift.resume(current, 0, TABLE, 0, 0)).hasValue(30);
+    assertThat(shift.resume(current, TUESDAY, TABLE, 0, 0)).hasValue(30);
+    assertThat(shift.resume(current, MONDAY, TABLE, 0, 0)).isEmpty();
+    assertThat(shift.resume(base(TUESDAY + 60), TUESDAY + 60, TABLE, 0, 0)).isEmpty();
   }
 
   private static long base(int epoch) {

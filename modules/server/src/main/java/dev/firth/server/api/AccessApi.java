@@ -91,7 +91,13 @@ public final class AccessApi {
             return answer(
                 caller,
                 io,
-                rules -> rules.change(old -> edit.apply(old, selector, request.body())));
+                rules ->
+                    rules.change(
+                        latest -> {
+                          // The rules that have just been read may revoke the caller.
+                          caller.requireValid();
+                          return edit.apply(latest, selector, request.body());
+                        }));
           });
     };
   }

@@ -124,17 +124,30 @@ final class FollowApi {
                 .thenCompose(
                     found -> {
                       caller.requireRows(name);
-                      return answers.print(request, found, io);
+                      return answers.print(request, position, found, io);
                     }));
   }
 
-  /** The follower may have heard of a doubling before this node. */
+  /**
+   * The follower may have heard of a doubling before this node, or of one that a restore has
+   * undone. Its stamp need not show that, since it changes only with an offset.
+   */
   private CompletableFuture<StreamTable> withBuckets(StreamTable known, FollowerPosition position) {
     return position.lastBucket() < known.layout().buckets()
         ? completedFuture(known)
         : reader
             .table(known.ref().name())
-            .thenApply(fresh -> requireUuid(fresh, position.tableUuid(), ErrorCode.NOT_FOUND));
+            .thenApply(fresh -> requireUuid(fresh, position.tableUuid(), ErrorCode.NOT_FOUND))
+            .thenCompose(reader::withStarts)
+            .thenApply(
+                fresh -> {
+                  if (position.lastBucket() >= fresh.layout().buckets()
+                      && position.stamp() instanceof String stamp
+                      && stamps.keptBelow(stamp, fresh).isPresent()) {
+                    position.requireInBackup(stamps, stamp, fresh);
+                  }
+                  return fresh;
+                });
   }
 
   /** Called on the loop. */

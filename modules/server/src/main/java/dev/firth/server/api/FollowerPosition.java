@@ -61,9 +61,9 @@ record FollowerPosition(
   }
 
   /**
-   * For a position whose stamp a restore has undone. It holds if the backup has every row before
-   * it. Otherwise the error gives the position to go on from: each bucket goes back only as far as
-   * it must, since a start by time would skip rows in those that were behind.
+   * For a position whose stamp or buckets a restore has undone. It holds if the backup has every
+   * row before it. Otherwise the error gives the position to go on from: each bucket goes back only
+   * as far as it must, since a start by time would skip rows in those that were behind.
    */
   void requireInBackup(Stamps stamps, String undone, StreamTable table) {
     List<Long> ends =
@@ -99,6 +99,17 @@ record FollowerPosition(
       throw wentBack(
           "To skip no row, go on from this position: " + new String(Json.write(resumed), UTF_8));
     }
+  }
+
+  /** The stamp for an answer. Only one to all of a follower's offsets can name an earlier epoch. */
+  String stampAfter(TableRead.Result found, Stamps stamps) {
+    if (buckets == null) {
+      return stamps.now();
+    }
+    Map<Integer, Long> next = new TreeMap<>();
+    offsets.keySet().forEach(bucket -> next.put(bucket, offset(found.table(), bucket)));
+    found.pages().forEach((bucket, page) -> next.put(bucket, page.next()));
+    return stamps.now(found.table().ref().uuid(), next);
   }
 
   static FirthException wentBack(String advice) {

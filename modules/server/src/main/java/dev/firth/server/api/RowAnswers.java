@@ -64,6 +64,7 @@ final class RowAnswers {
         request,
         page.table(),
         page.rows(),
+        stamps.now(),
         io,
         printed ->
             Map.of(
@@ -71,13 +72,15 @@ final class RowAnswers {
                 "Firth-End-Offset", Long.toString(page.end())));
   }
 
-  CompletableFuture<ApiResponse> print(ApiRequest request, TableRead.Result found, Executor io) {
+  CompletableFuture<ApiResponse> print(
+      ApiRequest request, FollowerPosition from, TableRead.Result found, Executor io) {
     List<LoggedRows> rows =
         found.pages().values().stream().flatMap(page -> page.rows().stream()).toList();
     return print(
         request,
         found.table(),
         rows,
+        from.stampAfter(found, stamps),
         io,
         printed -> Map.of("Firth-Next-Offsets", nextOffsets(found, printed)));
   }
@@ -97,10 +100,10 @@ final class RowAnswers {
       ApiRequest request,
       StreamTable table,
       List<LoggedRows> rows,
+      String stamp,
       Executor io,
       Function<RowPrinter.Printed, Map<String, String>> offsetHeaders) {
     boolean arrow = request.headers().getOrDefault("accept", "").contains(ARROW);
-    String stamp = stamps.now();
     long bytes = RowRuns.bytes(rows);
     BodyBudget.Claim memory = budget.open();
     Callable<ApiResponse> answer =

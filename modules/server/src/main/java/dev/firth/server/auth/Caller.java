@@ -89,11 +89,7 @@ public record Caller(
 
   @Override
   public @Nullable String subject() {
-    if (credential == null) {
-      return null;
-    }
-    String named = credential.subject();
-    return named == null || named.isEmpty() ? TOKEN_SUBJECT + credential.id() : named;
+    return credential == null ? null : credential.subjectOrId();
   }
 
   /** Requires the right to read a table's streamed rows from the nodes. */
@@ -144,6 +140,9 @@ public record Caller(
   /** Requires the right to use a write ID in a table. The rows' keys are checked apart. */
   public void requireWrite(TableName table, String id) {
     require(Scope.WRITE, table);
+    if (credential != null && !isNode) {
+      credential.policy().requireFresh();
+    }
     if (!mayUse(id)) {
       throw new FirthException(
           ErrorCode.FORBIDDEN,

@@ -1,5 +1,6 @@
 package dev.firth.server.auth;
 
+import dev.firth.runtime.api.Access;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,4 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param policy what may revoke it later
  */
 public record Credential(
-    String id, @Nullable String subject, long issuedAtMs, String signer, Policy policy) {}
+    String id, @Nullable String subject, long issuedAtMs, String signer, Policy policy) {
+  /** The subject by which owners and revocations know it, which a token that names none has too. */
+  String subjectOrId() {
+    return subject == null || subject.isEmpty() ? Access.TOKEN_SUBJECT + id : subject;
+  }
+}

@@ -12,11 +12,17 @@ public final class Gate {
 
   private final @Nullable Policy policy;
   private final boolean onLoopback;
+  private final Freshness freshness;
   private final VerifiedTokens verified = new VerifiedTokens();
 
   /** Without {@code tokens}, everyone but other sites' web pages may do everything. */
   public Gate(@Nullable Tokens tokens, boolean onLoopback) {
-    this.policy = tokens == null ? null : new Policy(tokens);
+    this(tokens, onLoopback, Freshness.ALWAYS);
+  }
+
+  public Gate(@Nullable Tokens tokens, boolean onLoopback, Freshness freshness) {
+    this.freshness = freshness;
+    this.policy = tokens == null ? null : new Policy(tokens, freshness);
     this.onLoopback = onLoopback;
   }
 
@@ -46,9 +52,20 @@ public final class Gate {
       // A node makes a new token for each connection.
       caller = caller.isNode() ? caller : verified.remember(authorization, caller);
     }
-    caller.requireValid();
-    policy.requireNotHeld(caller);
+    admit(caller);
     return caller;
+  }
+
+  public Freshness freshness() {
+    return freshness;
+  }
+
+  /** Holds a caller against the rules that are in force now. */
+  public void admit(Caller caller) {
+    caller.requireValid();
+    if (policy != null) {
+      policy.requireNotHeld(caller);
+    }
   }
 
   /**

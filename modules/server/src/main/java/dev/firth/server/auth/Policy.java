@@ -10,6 +10,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,10 +26,12 @@ public final class Policy {
   private static final Logger LOG = LoggerFactory.getLogger(Policy.class);
 
   private final Tokens tokens;
+  private final Freshness freshness;
   private final RateLimiter rates = new RateLimiter(System::nanoTime);
   private volatile Map<Selector, Revocation> revocations = Map.of();
 
-  Policy(Tokens tokens) {
+  Policy(Tokens tokens, Freshness freshness) {
+    this.freshness = freshness;
     this.tokens = tokens;
   }
 
@@ -59,12 +62,20 @@ public final class Policy {
         !revocations.isEmpty()
             && (revokes(Kind.ID, token.id(), token)
                 || revokes(Kind.KEY, key, token)
-                || revokes(Kind.SUBJECT, token.subject(), token));
+                || revokes(Kind.SUBJECT, token.subjectOrId(), token));
     return revoked ? "The token has been revoked" : null;
   }
 
+  /** Writes keep their order, so they are refused after a pause where other requests wait. */
+  void requireFresh() {
+    if (freshness.afterPause().state() != Future.State.SUCCESS) {
+      throw new FirthException(
+          ErrorCode.UNAVAILABLE, "This node has been paused, and must read the access rules again");
+    }
+  }
+
   /**
-   * Turns a client away while a restore's hold lasts. Since a hold begins while no node runs, open
+   * Turns a client away while a restore's hold lasts. No node outlives a restore, so open
    * connections need no such check. Clients are told to retry, so that they wait as in an outage.
    */
   void requireNotHeld(Caller caller) {

@@ -7,6 +7,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.Peers;
+import dev.firth.runtime.SharedReads;
 import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Marks.Mark;
@@ -52,6 +53,11 @@ public final class SharedRules {
   /** No node reads more often than this on average, however few there are. */
   private static final int MIN_TICKS_PER_READ = 16;
 
+  /** How long a confirmation waits for another node, and for any answer. */
+  private static final long HEDGE_MS = 100;
+
+  private static final long CONFIRM_MS = 1_000;
+
   private static final int MAX_BYTES = 1 << 20;
 
   private final Loop loop;
@@ -61,6 +67,7 @@ public final class SharedRules {
   private final Supplier<List<Peer>> members;
   private final Consumer<AccessRules> enforce;
   private final dev.firth.runtime.Gate changes = new dev.firth.runtime.Gate(1);
+  private final SharedReads<String, Void> confirmations = new SharedReads<>(_ -> askAround());
   private AccessRules rules = AccessRules.NONE;
   private Mark mark = Mark.unraised(KEY);
 
@@ -157,6 +164,38 @@ public final class SharedRules {
     return changes.run(1, this::readLatest).thenApply(_ -> rules);
   }
 
+  /** Reads the rules after a pause. Damaged ones stay as they were, as on any node that runs. */
+  public CompletableFuture<Void> catchUp() {
+    return read(storage::get)
+        .thenAccept(_ -> {})
+        .exceptionallyCompose(Futures.catching(DamagedException.class, _ -> Futures.done()));
+  }
+
+  /**
+   * Completes once another node, or else the store, has answered a question that was put after this
+   * call. A machine may be stopped with its clocks, and nothing on it then shows how old the rules
+   * are. It also completes if nobody answers, since the status is most needed then.
+   */
+  public CompletableFuture<Void> confirm() {
+    return confirmations.read(KEY);
+  }
+
+  private CompletableFuture<Void> askAround() {
+    if (members.get().size() < 2) {
+      return Futures.done();
+    }
+    CompletableFuture<Void> answered = new CompletableFuture<>();
+    Loop.Timer hedge =
+        loop.schedule(HEDGE_MS, () -> Futures.on(catchUp(), answered::complete, _ -> {}));
+    Loop.Timer limit = loop.schedule(CONFIRM_MS, () -> answered.complete(null));
+    Futures.on(askNext(), answered::complete, _ -> {});
+    return answered.thenRun(
+        () -> {
+          hedge.cancel();
+          limit.cancel();
+        });
+  }
+
   /** Stores a change, which must be safe to apply twice. */
   public CompletableFuture<AccessRules> change(UnaryOperator<AccessRules> edit) {
     return changes.run(1, () -> swap(edit));
@@ -181,14 +220,12 @@ public final class SharedRules {
 
   private void tick() {
     loop.schedule(TICK_MS, this::tick);
-    List<String> urls = members.get().stream().map(Peer::url).toList();
-    if (urls.size() > 1) {
-      // Asking the nodes 1, 2, 4, ... places on spreads news as fast as asking at random, with few
-      // connections.
-      distance = 2 * distance < urls.size() ? 2 * distance : 1;
-      ask(urls.get(Math.floorMod(urls.indexOf(ownUrl) + distance, urls.size())));
+    int nodes = members.get().size();
+    if (nodes > 1) {
+      // A node that does not answer is made up for by the next, or by the store.
+      var _ = askNext();
     }
-    boolean drawn = loop.random().nextInt(Math.max(MIN_TICKS_PER_READ, urls.size())) == 0;
+    boolean drawn = loop.random().nextInt(Math.max(MIN_TICKS_PER_READ, nodes)) == 0;
     if (!reading && (drawn || loop.nowMs() - confirmedMs > STALE_MS)) {
       reading = true;
       // A revocation does not wait for the mark, which the next read is held to.
@@ -253,21 +290,31 @@ public final class SharedRules {
             });
   }
 
+  /**
+   * Asking the nodes 1, 2, 4, ... places on spreads news as fast as asking at random, with few
+   * connections.
+   */
+  private CompletableFuture<Void> askNext() {
+    List<String> urls = members.get().stream().map(Peer::url).toList();
+    distance = 2 * distance < urls.size() ? 2 * distance : 1;
+    return ask(urls.get(Math.floorMod(urls.indexOf(ownUrl) + distance, urls.size())));
+  }
+
   /** The question is the asker's counter. The answer is an age, and then any newer rules. */
-  private void ask(String url) {
+  private CompletableFuture<Void> ask(String url) {
     long sentMs = loop.nowMs();
     byte[] question = ByteBuffer.allocate(Long.BYTES).putLong(rules.counter()).array();
-    Futures.on(
-        peers.call(url, OPERATION, question, CALL_TIMEOUT_MS),
-        answer -> {
-          if (answer.length > Long.BYTES) {
-            learn(
-                Json.read(
-                    Arrays.copyOfRange(answer, Long.BYTES, answer.length), AccessRules.class));
-          }
-          confirmedMs = Math.max(confirmedMs, sentMs - ByteBuffer.wrap(answer).getLong());
-        },
-        _ -> {});
+    return peers
+        .call(url, OPERATION, question, CALL_TIMEOUT_MS)
+        .thenAccept(
+            answer -> {
+              if (answer.length > Long.BYTES) {
+                learn(
+                    Json.read(
+                        Arrays.copyOfRange(answer, Long.BYTES, answer.length), AccessRules.class));
+              }
+              confirmedMs = Math.max(confirmedMs, sentMs - ByteBuffer.wrap(answer).getLong());
+            });
   }
 
   private CompletableFuture<byte[]> answer(byte[] question) {

@@ -29,7 +29,10 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one connection's requests. Whatever the headers can refuse is refused before the body. */
@@ -271,8 +274,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             request.body().bytes(),
             request.caller(),
             () -> !context.channel().isActive());
-    CompletableFuture<ApiResponse> answer =
-        request.endpoint().handle(parsed, request.caller(), context.executor());
+    CompletableFuture<ApiResponse> answer = handle(request, parsed, context.executor());
     writtenTable = null;
     incoming = null;
     ResponseQueue.Slot slot =
@@ -297,6 +299,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 slot::fill)
             .whenComplete((_, _) -> request.call().end()),
         "Answering a request");
+  }
+
+  /** Writes keep their order, and are refused in place of waiting for {@link Gate#freshness}. */
+  private CompletableFuture<ApiResponse> handle(Incoming request, ApiRequest parsed, Executor io) {
+    Caller caller = request.caller();
+    if (!request.route().needsToken() || request.route().endpoint() instanceof Router.Upload) {
+      return request.endpoint().handle(parsed, caller, io);
+    }
+    Supplier<CompletableFuture<ApiResponse>> call =
+        () -> {
+          gate.admit(caller);
+          return request.endpoint().handle(parsed, caller, io);
+        };
+    CompletableFuture<Void> fresh = gate.freshness().confirmed();
+    return fresh.state() == Future.State.SUCCESS
+        ? call.get()
+        : fresh.thenComposeAsync(_ -> call.get(), io);
   }
 
   private static Map<String, String> headersOf(HttpRequest head) {

@@ -79,6 +79,24 @@ class SharedRulesTest {
     assertThat(inForce).hasSize(200);
   }
 
+  /** No time passes for the node that asks, as on a machine whose clocks were stopped. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConfirmationBringsEveryEarlierRevocation(boolean cutFromPeers) {
+    start(2);
+    var reachable = Map.copyOf(handlers);
+    handlers.clear();
+    loop.await(revoke(0, "r1"));
+    assertThat(inForce).hasSize(1);
+    if (!cutFromPeers) {
+      handlers.putAll(reachable);
+    }
+
+    loop.await(nodes.get(1).confirm());
+
+    assertThat(inForce).hasSize(2);
+  }
+
   @Test
   void changesThatRaceAreAllKeptAndANewNodeStartsWithThem() {
     start(3);

@@ -87,6 +87,16 @@ class TokensTest {
   }
 
   @Test
+  void revokesATokenWithoutASubjectByTheOneThatItIsKnownBy() {
+    String token = mint("r1", null, null);
+
+    revoke(Kind.SUBJECT, identify(token).subject(), null);
+
+    assertRefused(token, "revoked");
+    assertThat(identify(mint("r2", null, null)).isValid()).isTrue();
+  }
+
+  @Test
   void aRestoresHoldAdmitsOnlyNodesAndTheClustersAdminsWithLaterTokens() {
     long beforeMs = System.currentTimeMillis() - 60_000;
     String admin = tokens.mint(Set.of(Scope.ADMIN), List.of("*"), null, EXPIRY);
