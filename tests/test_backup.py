@@ -162,8 +162,10 @@ def test_readers_go_on_from_rows_that_a_snapshot_has_only_in_its_log(
 
         put_back(cluster, backup)
         if twice:
-            # This leaves what a node does that records the restore and dies.
-            cluster.firth("mark-restored", "--store", "s3://firth")
+            # This node records the restore, and dies before it joins, as its port is taken.
+            with socket.create_server(("127.0.0.1", 0)) as taken:
+                serve = ["serve", "--store", "s3://firth", "--memory", "1g"]
+                cluster.firth(*serve, "--port", str(taken.getsockname()[1]), check=False)
             put_back(cluster, take_backup(cluster))
 
         with cluster.serving(node.name, port, node.kafka):
