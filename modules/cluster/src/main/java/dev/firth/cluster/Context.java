@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param patient whether no node is ever given up for being slow, which only tests may choose
  * @param uploadSlots bounds the files of large flushes that are being encoded or uploaded
  * @param encodedColumns bounds the columns of the flushes whose first files are being encoded
+ * @param swollenBatches bounds the batches of files that nulls make far larger than their rows
  */
 public record Context(
     Member self,
@@ -32,12 +33,16 @@ public record Context(
     long bufferBytes,
     boolean patient,
     Gate uploadSlots,
-    Gate encodedColumns) {
+    Gate encodedColumns,
+    Gate swollenBatches) {
   /** At 125 ms a put, this stores the 10,000 files of the largest write in 2.5 s. */
   private static final int UPLOAD_SLOTS = 512;
 
   /** Each takes a kilobyte or more, however few its rows are. */
   private static final int ENCODED_COLUMNS = 40_000;
+
+  /** One takes about a quarter of this. */
+  private static final long HEAP_PER_SWOLLEN_BATCH = 384 << 20;
 
   public Context(
       Member self,
@@ -66,7 +71,8 @@ public record Context(
         bufferBytes,
         patient,
         new Gate(UPLOAD_SLOTS),
-        new Gate(ENCODED_COLUMNS));
+        new Gate(ENCODED_COLUMNS),
+        new Gate(Math.max(1, loop.heap().heapBytes() / HEAP_PER_SWOLLEN_BATCH)));
   }
 
   public Level level() {

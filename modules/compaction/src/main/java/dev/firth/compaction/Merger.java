@@ -81,6 +81,7 @@ public final class Merger {
   private static final class Batch {
     final List<Input> inputs = new ArrayList<>();
     long storedBytes;
+    long storedGroupBytes;
     long plainBytes;
     long decodedBytes;
 
@@ -88,20 +89,32 @@ public final class Merger {
       return inputs.isEmpty()
           || (!isFull()
               && decodedBytes < DECODED_BYTES
-              && input.stored.placesOf(inputs.getFirst().stored).isPresent());
+              && input.stored.placesOf(inputs.getFirst().stored).isPresent()
+              // Many narrow rows would gain too many nulls from a wide file.
+              && input.stored.plainBytesAmong(leaves()) - input.stored.plainBytes()
+                  < FULL_PLAIN_BYTES
+              && input.stored.groupBytesAmong(leaves()) - input.stored.groupBytes()
+                  < DECODED_BYTES);
     }
 
     void add(Input input) {
       inputs.add(input);
       storedBytes += input.file.fileSizeInBytes();
-      // Each row takes a byte for each column that its file lacks.
-      long nulls =
-          input.stored.rows() * (inputs.getFirst().stored.leaves() - input.stored.leaves());
-      plainBytes += input.stored.plainBytes() + nulls;
+      storedGroupBytes += input.stored.storedGroupBytes();
+      plainBytes += input.stored.plainBytesAmong(leaves());
       decodedBytes +=
-          input.stored.groupBytes()
-              + nulls / input.stored.groups.size()
-              + TIME_COPIES * input.stored.timeBytes();
+          input.stored.groupBytesAmong(leaves()) + TIME_COPIES * input.stored.timeBytes();
+    }
+
+    int leaves() {
+      return inputs.getFirst().stored.leaves();
+    }
+
+    /** At least a row group of each input is read ahead. */
+    long heapBytes() {
+      return decodedBytes
+          + Math.max(storedGroupBytes, Math.min(storedBytes, AHEAD_BYTES))
+          + Merge.outputBytes(leaves(), plainBytes);
     }
 
     /** Whether its file should never be merged again, however few bytes it has. */
@@ -254,6 +267,13 @@ public final class Merger {
     List<SmallFile> inputs =
         merge.files().stream().filter(file -> uris.contains(file.uri())).toList();
     return merge(job, batch)
+        .exceptionallyCompose(
+            Futures.catching(
+                ObstacleException.class,
+                tooLarge -> {
+                  LOG.warn("Cannot compact {} files: {}", inputs.size(), tooLarge.getMessage());
+                  return completedFuture(Optional.<EncodedFile>empty());
+                }))
         .thenCompose(
             merged -> {
               if (merged.isEmpty()) {
@@ -271,7 +291,13 @@ public final class Merger {
   }
 
   private CompletableFuture<Optional<EncodedFile>> merge(StreamLayout layout, Batch batch) {
-    long heapBytes = batch.decodedBytes + Math.min(batch.storedBytes, AHEAD_BYTES);
+    long heapBytes = batch.heapBytes();
+    if (heapBytes > context.loop().heap().largestWorkBytes()) {
+      return CompletableFuture.failedFuture(
+          new ObstacleException(
+              "Copying %s takes %d MiB of heap, which is more than this node can spare. Give the nodes more --memory"
+                  .formatted(batch.inputs.getFirst().file.location(), heapBytes >> 20)));
+    }
     return decoding.run(
         heapBytes,
         () ->

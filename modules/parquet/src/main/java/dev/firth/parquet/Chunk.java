@@ -18,6 +18,9 @@ final class Chunk {
   /** A chunk with this many pages is likely to repay a trial of the faster compressor. */
   private static final int FIRST_TRIAL = 5;
 
+  /** What a page takes in memory besides its bytes. */
+  private static final int PAGE_OBJECT_BYTES = 250;
+
   private static final int PAGES_PER_TRIAL = 64;
 
   private static final int GROUPS_PER_DICTIONARY_TRIAL = 7;
@@ -110,8 +113,11 @@ final class Chunk {
     pagesUntilTrial = FIRST_TRIAL;
   }
 
-  /** Takes what the column has gathered, which must end with a whole row. */
-  void addPage(Column column, boolean last) {
+  /**
+   * Takes what the column has gathered, which must end with a whole row. Answers with about how
+   * much memory the page takes, here or in a reader.
+   */
+  long addPage(Column column, boolean last) {
     int count = column.defs.size();
     Bytes page = workspace.page();
     if (leaf.maxRep() > 0) {
@@ -120,9 +126,11 @@ final class Chunk {
     if (leaf.maxDef() > 0) {
       Levels.write(column.defs, leaf.maxDef(), page);
     }
+    // A reader holds one page's levels uncompressed, and only those of a list have no bound.
+    long unboundedBytes = leaf.maxRep() > 0 ? page.size() : 0;
     int values = Levels.countHighest(column.defs, 0, count, leaf.maxDef());
     if (present + values == 0) {
-      pages.add(new Page(Role.VALUES, count, page.size(), Parts.of(page.toArray())));
+      pages.add(numbers(Role.VALUES, count, page));
     } else if (writeIndexes(column, values, last, page)) {
       pages.add(numbers(Role.INDEXES, count, page));
     } else {
@@ -134,6 +142,7 @@ final class Chunk {
     present += values;
     plainBytes += column.plainBytes();
     column.clear();
+    return PAGE_OBJECT_BYTES + Math.max(unboundedBytes, pages.getLast().body().size());
   }
 
   /** Answers how much of the room its dictionary takes. If that is more, later pages are plain. */
@@ -227,8 +236,15 @@ final class Chunk {
     // Readers expect no plain page before an indexed one, so leading pages of nulls change role.
     for (int i = 0; pages.get(i).role() == Role.VALUES; i++) {
       Page nulls = pages.get(i);
-      nulls.body().add(ByteBuffer.wrap(new byte[] {1}));
-      pages.set(i, new Page(Role.INDEXES, nulls.count(), nulls.rawBytes() + 1, nulls.body()));
+      Bytes raw = workspace.page();
+      nulls.body().copyTo(raw, Integer.MAX_VALUE);
+      if (nulls.isCompressed()) {
+        ByteBuffer levels = workspace.decompress(raw.array(), 0, raw.size(), nulls.rawBytes());
+        raw.truncate(0);
+        raw.put(levels, 0, levels.limit());
+      }
+      raw.putByte(1); // the width of its indexes
+      pages.set(i, numbers(Role.INDEXES, nulls.count(), raw));
     }
     if (bounds.ignoresRepeats()) {
       bounds.add(used.entries(), Integer.MAX_VALUE);

@@ -137,9 +137,21 @@ final class Column {
 
   /** In a file of so many columns, which all gather a page at once. */
   boolean pageIsFull(int columns) {
-    return defs.size() >= Math.min(PAGE_LEVELS, FILE_LEVELS / columns)
+    return defs.size() >= pageLevels(columns)
         || values.size() >= PAGE_COPIED_BYTES
         || tailBytes >= PAGE_BYTES;
+  }
+
+  static int pageLevels(int columns) {
+    return Math.clamp(FILE_LEVELS / columns, 1, PAGE_LEVELS);
+  }
+
+  /** A page ends only with a row. Each of many columns may get a huge one, and must not keep it. */
+  void trim(int columns) {
+    int share = FILE_LEVELS / 4 / columns;
+    defs.trim(Math.max(share, 4 * pageLevels(columns)));
+    reps.trim(Math.max(share, 4 * pageLevels(columns)));
+    values.trim(Math.max(share, 2 * PAGE_COPIED_BYTES));
   }
 
   void clear() {

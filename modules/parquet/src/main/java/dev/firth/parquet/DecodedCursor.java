@@ -1,6 +1,6 @@
 package dev.firth.parquet;
 
-/** A place in a column that has been decoded whole. */
+/** A place in a {@link DecodedColumn}. */
 public final class DecodedCursor extends ColumnCursor {
   private final DecodedColumn column;
 
@@ -16,19 +16,37 @@ public final class DecodedCursor extends ColumnCursor {
 
   @Override
   protected boolean loadLevels() {
-    return false;
+    column.movedLevels = level;
+    boolean loaded = column.loadLevels();
+    level = column.movedLevels;
+    return loaded;
   }
 
   @Override
   protected void loadValue() {}
 
-  public void skipRows(int rows) {
-    int end = column.endOfRows(level, rows);
-    at = column.endOfValues(at, level, end);
-    level = end;
+  /** Whether {@link #endRow} has anything to do. */
+  public boolean mayHaveHugeRows() {
+    return column.mayHaveHugeRows();
   }
 
-  public void requireAllUsed() {
-    column.requireEnd(level, at);
+  public void endRow() {
+    column.movedLevels = level;
+    column.narrowWindow();
+    level = column.movedLevels;
+  }
+
+  public void skipRows(int rows) {
+    column.movedLevels = level;
+    column.movedBytes = at;
+    column.moveRows(rows, null);
+    level = column.movedLevels;
+    at = column.movedBytes;
+  }
+
+  /** Skips the last rows, and throws unless that uses up the column. */
+  public void skipLastRows(int rows) {
+    skipRows(rows);
+    column.requireAllMoved();
   }
 }

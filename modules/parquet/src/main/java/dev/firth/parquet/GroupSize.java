@@ -1,5 +1,7 @@
 package dev.firth.parquet;
 
+import dev.firth.rowformat.Field;
+
 /**
  * Where the row groups of a file that is sorted by key end. A query for one key reads one group of
  * each file, so more groups save it bytes, and each costs the writer some CPU and footer for every
@@ -14,6 +16,12 @@ public record GroupSize(long bytes) {
 
   private static final long MOST_BYTES = 4 << 20;
 
+  /** A chunk takes about 400 bytes of memory until its file ends, and a quarter of that in it. */
+  private static final int MOST_CHUNKS = 1 << 16;
+
+  /** A column with a longer name counts as several, since each group's footer repeats it. */
+  private static final int NAME_CHARS = 64;
+
   /**
    * From this size on, compaction leaves a file as it is, unless the table asks for more. The
    * footer of 64 groups takes about 4 KiB for each column, and some readers fetch 64 KiB at least.
@@ -24,17 +32,19 @@ public record GroupSize(long bytes) {
   }
 
   /** A flush is on the write path, so one that will soon be merged gets fewer groups. */
-  public static GroupSize ofFlush(long fileBytes, int columns) {
-    return fileBytes < lastingBytes(columns)
-        ? of(fileBytes, 16, LEAST_BYTES_BEFORE_MERGE, columns)
-        : ofMerge(fileBytes, columns);
+  public static GroupSize ofFlush(long fileBytes, Field row) {
+    return fileBytes < lastingBytes(row.leaves)
+        ? of(fileBytes, 16, LEAST_BYTES_BEFORE_MERGE, row)
+        : ofMerge(fileBytes, row);
   }
 
-  static GroupSize ofMerge(long fileBytes, int columns) {
-    return of(fileBytes, Math.max(64, fileBytes / MOST_BYTES), LEAST_BYTES, columns);
+  static GroupSize ofMerge(long fileBytes, Field row) {
+    return of(fileBytes, Math.max(64, fileBytes / MOST_BYTES), LEAST_BYTES, row);
   }
 
-  private static GroupSize of(long fileBytes, long mostGroups, long leastBytes, int columns) {
+  private static GroupSize of(long fileBytes, long wantedGroups, long leastBytes, Field row) {
+    long columns = Math.max(row.leaves, row.pathChars / NAME_CHARS);
+    long mostGroups = Math.clamp(MOST_CHUNKS / columns, 1, wantedGroups);
     long least = Math.max(leastBytes, columns * LEAST_BYTES_PER_COLUMN);
     return new GroupSize(1 + fileBytes / Math.clamp(fileBytes / least, 1, mostGroups));
   }

@@ -35,23 +35,65 @@ final class Levels {
     out.setInt(length, out.size() - length - Integer.BYTES);
   }
 
-  /** Appends what {@link #write} wrote at the buffer's position, which moves past it. */
-  static void read(ByteBuffer in, int highest, int count, Bytes into) {
-    int bitWidth = Hybrid.bitWidth(highest);
-    int end = in.getInt() + in.position();
-    int size = into.size() + count;
-    while (in.position() < end) {
+  /** Reads what {@link #write} wrote, any number of levels at a time. */
+  static final class Reader {
+    private final ByteBuffer in;
+    private final int bitWidth;
+
+    /** What is left of the current run, or of the current packed groups. */
+    private int repeats;
+
+    private int groups;
+    private byte repeated;
+
+    /** What is left of one group, a byte each. */
+    private long group;
+
+    private int held;
+
+    /** Takes the levels at the page's position, which moves past them. */
+    Reader(ByteBuffer page, int highest, boolean copy) {
+      int length = page.getInt();
+      ByteBuffer view = page.slice(page.position(), length);
+      page.position(page.position() + length);
+      this.in = copy ? ByteBuffer.allocate(length).put(view).flip() : view;
+      this.bitWidth = Hybrid.bitWidth(highest);
+    }
+
+    void read(int count, Bytes into) {
+      for (int left = count; left > 0; ) {
+        int taken = 0;
+        if (held > 0) {
+          taken = Math.min(held, left);
+          into.putPrefix(group, taken);
+          group >>>= Byte.SIZE * taken;
+          held -= taken;
+        } else if (groups > 0) {
+          long bits = 0;
+          for (int i = 0; i < bitWidth; i++) {
+            bits |= (in.get() & 0xFFL) << (8 * i);
+          }
+          group = Long.expand(bits, mask(bitWidth));
+          held = GROUP;
+          groups--;
+        } else if (repeats > 0) {
+          taken = Math.min(repeats, left);
+          into.fill(repeated, taken);
+          repeats -= taken;
+        } else {
+          readHeader();
+        }
+        left -= taken;
+      }
+    }
+
+    private void readHeader() {
       int header = Counts.getInt(in);
       if ((header & 1) == 0) {
-        into.fill(in.get(), Math.min(header >>> 1, size - into.size()));
-        continue;
-      }
-      for (int group = 0; group < header >>> 1; group++) {
-        long bits = 0;
-        for (int i = 0; i < bitWidth; i++) {
-          bits |= (in.get() & 0xFFL) << (8 * i);
-        }
-        into.putPrefix(Long.expand(bits, mask(bitWidth)), Math.min(GROUP, size - into.size()));
+        repeats = header >>> 1;
+        repeated = in.get();
+      } else {
+        groups = header >>> 1;
       }
     }
   }

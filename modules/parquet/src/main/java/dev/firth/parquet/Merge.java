@@ -22,7 +22,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.apache.iceberg.Metrics;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +42,15 @@ public final class Merge implements AutoCloseable {
 
   /** After so many bytes of rows all columns begin a page, which a reader can skip by the index. */
   private static final long PAGE_BYTES = 512 << 10;
+
+  /** Each page takes some memory until the file ends, so a wide table gets fewer. */
+  private static final long PAGE_BYTES_PER_COLUMN = 2 << 10;
+
+  /** What a column of the output takes, however few its rows are. */
+  private static final long COLUMN_BYTES = 1_500;
+
+  /** A row group ends early once its pages take so much. */
+  private static final long MOST_HELD_BYTES = 32 << 20;
 
   /** A range of one input, by its place among the files. */
   public record Read(int input, long position, int length) {}
@@ -68,6 +77,8 @@ public final class Merge implements AutoCloseable {
   private final Column[] columns;
   private final Chunk[] chunks;
   private final boolean indexed;
+  private final long indexedPageBytes;
+  private final IntConsumer endPageIfFull = this::endPageIfFull;
 
   /** Where the last run came from. */
   private @Nullable SortedGroup last;
@@ -75,6 +86,9 @@ public final class Merge implements AutoCloseable {
   private int groupRows;
   private long groupBytes;
   private long pageBytes;
+
+  /** What the open group's pages take. */
+  private long heldBytes;
 
   /**
    * The two indexes are places among the row's leaves, and neither column may hold a null.
@@ -95,9 +109,10 @@ public final class Merge implements AutoCloseable {
     this.filteredFields = filteredFields;
     this.allocator = allocator;
     this.output = new SummedBody(allocator);
-    long plainBytes = files.stream().mapToLong(StoredFile::plainBytes).sum();
-    this.groupSize = GroupSize.ofMerge(plainBytes, leaves.size());
-    this.indexed = groupSize.bytes() > PAGE_BYTES;
+    long plainBytes = files.stream().mapToLong(file -> file.plainBytesAmong(row.leaves)).sum();
+    this.groupSize = GroupSize.ofMerge(plainBytes, row);
+    this.indexedPageBytes = Math.max(PAGE_BYTES, leaves.size() * PAGE_BYTES_PER_COLUMN);
+    this.indexed = groupSize.bytes() > indexedPageBytes;
     for (StoredFile file : files) {
       int[] places =
           file.placesOf(files.getFirst())
@@ -113,6 +128,12 @@ public final class Merge implements AutoCloseable {
       chunks[i] = new Chunk(leaf, workspace, indexed && filteredFields.contains(leaf.field().id));
     }
     chunks[key].markSortKey();
+  }
+
+  /** About how much memory a merge's output takes on the heap, for so many bytes of columns. */
+  public static long outputBytes(int columns, long plainBytes) {
+    long levels = Math.min(plainBytes, (long) columns * Column.pageLevels(columns));
+    return COLUMN_BYTES * columns + 2 * levels + Math.min(levels, MOST_HELD_BYTES);
   }
 
   /** Leaves out the rows at these positions of one input. Some row of the merge must remain. */
@@ -199,7 +220,7 @@ public final class Merge implements AutoCloseable {
         int rows = next.group().rows();
         BitSet omitted = input.omitted.get(next.firstRow(), next.firstRow() + rows);
         if (omitted.cardinality() < rows) {
-          ready.add(new Cursor(decode(next, input.places, omitted), input));
+          ready.add(new Cursor(decode(next, input, omitted), input));
           break;
         }
       }
@@ -207,58 +228,72 @@ public final class Merge implements AutoCloseable {
     return true;
   }
 
-  private SortedGroup decode(MergeInput.Fetched next, int[] places, BitSet omitted) {
+  private SortedGroup decode(MergeInput.Fetched next, MergeInput input, BitSet omitted) {
     int rows = next.group().rows();
+    int[] places = input.places;
+    int window = input.isSorted() ? next.group().window(leaves.size()) : DecodedColumn.WHOLE;
     DecodedColumn[] decoded = new DecodedColumn[leaves.size()];
     Arrays.setAll(
         decoded,
         i ->
             places[i] < 0
-                ? DecodedColumn.ofNulls(leaves.get(i), rows)
+                ? DecodedColumn.ofNulls(leaves.get(i), rows, window)
                 : DecodedColumn.of(
                     leaves.get(i),
                     next.group().chunks().get(places[i]),
                     next.bytes(),
                     next.position(),
-                    workspace));
-    if (!omitted.isEmpty()) {
-      int[] starts = IntStream.rangeClosed(0, rows).toArray();
-      int[] kept = IntStream.range(0, rows).filter(at -> !omitted.get(at)).toArray();
-      Arrays.setAll(decoded, i -> decoded[i].reordered(starts, kept));
-    }
-    return SortedGroup.of(decoded, rows - omitted.cardinality(), key, offset);
+                    workspace,
+                    i == key || i == offset ? DecodedColumn.WHOLE : window));
+    return SortedGroup.of(decoded, rows, key, offset, omitted, window == DecodedColumn.WHOLE);
   }
 
   private void move(SortedGroup source) {
-    if (last != null
-        && groupSize.mayEnd(groupBytes)
-        && (groupSize.mustEnd(groupBytes) || !source.continues(last))) {
+    if (heldBytes >= MOST_HELD_BYTES
+        || (last != null
+            && groupSize.mayEnd(groupBytes)
+            && (groupSize.mustEnd(groupBytes) || !source.continues(last)))) {
       endGroup();
     }
-    boolean endPages = indexed && pageBytes >= PAGE_BYTES;
+    boolean endPages = indexed && pageBytes >= indexedPageBytes;
     for (int i = 0; i < columns.length; i++) {
-      if (endPages || columns[i].pageIsFull(columns.length)) {
-        chunks[i].addPage(columns[i], false);
+      if (endPages ? columns[i].defs.size() > 0 : columns[i].pageIsFull(columns.length)) {
+        endPage(i);
       }
     }
     groupRows += source.nextRows();
-    long bytes = source.moveRun(columns);
+    long bytes = source.moveRun(columns, endPageIfFull);
     groupBytes += bytes;
     pageBytes = (endPages ? 0 : pageBytes) + bytes;
     last = source;
+  }
+
+  private void endPageIfFull(int column) {
+    if (columns[column].pageIsFull(columns.length)) {
+      endPage(column);
+    }
+  }
+
+  private void endPage(int column) {
+    heldBytes += chunks[column].addPage(columns[column], false);
+    columns[column].trim(columns.length);
   }
 
   private void endGroup() {
     Parts bytes = written.isEmpty() ? Parts.of(Footer.magic()) : new Parts();
     List<Chunk.Written> finished = new ArrayList<>(chunks.length);
     for (int i = 0; i < chunks.length; i++) {
-      chunks[i].addPage(columns[i], true);
+      if (columns[i].defs.size() > 0) {
+        chunks[i].addPage(columns[i], true);
+        columns[i].trim(columns.length);
+      }
       finished.add(chunks[i].finish(bytes));
       chunks[i] = chunks[i].next();
     }
     bytes.appendTo(output, allocator);
     written.add(new RowGroup(groupRows, finished));
     groupRows = 0;
+    heldBytes = 0;
     groupBytes = 0;
     pageBytes = 0;
   }

@@ -82,6 +82,10 @@ final class MergeInput {
     }
   }
 
+  boolean isSorted() {
+    return file.sorted;
+  }
+
   boolean hasEnded() {
     return fetched.isEmpty() && firstUnfetched == groups.size();
   }

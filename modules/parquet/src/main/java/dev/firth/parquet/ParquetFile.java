@@ -3,6 +3,7 @@ package dev.firth.parquet;
 import dev.firth.rowformat.Bytes;
 import dev.firth.rowformat.ColumnBatch;
 import dev.firth.rowformat.Field;
+import dev.firth.rowformat.Swelling;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +30,9 @@ public final class ParquetFile implements AutoCloseable {
   /** For the dictionaries that a flush's columns keep from page to page, at 4 kB or more each. */
   private static final long DICTIONARY_BYTES = 32 << 20;
 
+  /** What a finished chunk takes in memory, without its pages and its name. */
+  private static final int CHUNK_BYTES = 400;
+
   /** What a row's {@code _bucket} and {@code _offset} hold, which its own bytes lack. */
   public record Place(int bucket, long offset) {}
 
@@ -37,6 +41,10 @@ public final class ParquetFile implements AutoCloseable {
   private final int offsetColumn;
   private final Workspace workspace = Workspace.borrow();
   private final long dictionaryBytes;
+
+  /** One less than the rows in a stride, which are never more than those in a page. */
+  private final int strideMask;
+
   private final Column[] columns;
   private final Chunk[] chunks;
   private final IdentityHashMap<Field, Shredder> shredders = new IdentityHashMap<>(2);
@@ -51,6 +59,12 @@ public final class ParquetFile implements AutoCloseable {
   private final Bytes lastKey = new Bytes(32);
   private boolean lastHadOneKey;
   private long sinceStride;
+
+  /** The size of the rows so far, and about how much memory their pages and groups take. */
+  private long addedBytes;
+
+  private long heldBytes;
+  private long mostExcessBytes = Long.MAX_VALUE;
 
   /** The rows' buffers must not change until the file has been copied. */
   public ParquetFile(Field row, int bucketColumn, int offsetColumn, int expectedRows) {
@@ -80,6 +94,8 @@ public final class ParquetFile implements AutoCloseable {
     List<Leaf> leaves = Leaf.of(row);
     this.columns = new Column[leaves.size()];
     this.chunks = new Chunk[leaves.size()];
+    this.strideMask =
+        Math.min(STRIDE_ROWS, Integer.highestOneBit(Column.pageLevels(columns.length))) - 1;
     int firstRows = Math.min(expectedRows, FIRST_LEVELS / columns.length);
     for (int i = 0; i < columns.length; i++) {
       columns[i] = new Column(leaves.get(i), firstRows, longValue);
@@ -87,13 +103,32 @@ public final class ParquetFile implements AutoCloseable {
     }
   }
 
+  /** Makes the file {@linkplain #isFull full} once its memory has so large an {@link #excess}. */
+  public void limitExcess(long bytes) {
+    mostExcessBytes = bytes;
+  }
+
   /**
-   * Adds checked rows, which start at the given index. Their fields find their columns by ID.
+   * By how much a size is more than the rows so far explain. A null struct or item is one bit of a
+   * row, but a level in each column under it, so there is no bound on this. It is below 0 for
+   * nearly all files.
+   */
+  public long excess(long bytes) {
+    return bytes - 2 * addedBytes - (long) rows * (Integer.BYTES + Long.BYTES);
+  }
+
+  public boolean isFull() {
+    return excess(heldBytes) > mostExcessBytes;
+  }
+
+  /**
+   * Adds checked rows, which start at the given index, until it {@link #isFull}. Their fields find
+   * their columns by ID. Answers with how many it has taken, which is at least one.
    *
    * @param rowBytes about how long a row is. Only the speed depends on it.
    * @param place the first row's, or null if they were never in a log
    */
-  public void add(
+  public int add(
       Field source,
       ByteBuffer littleEndian,
       int start,
@@ -101,14 +136,11 @@ public final class ParquetFile implements AutoCloseable {
       int rowBytes,
       @Nullable Place place) {
     Shredder shredder = shredderOf(source);
-    if (place != null) {
-      buckets.add(place.bucket, place.offset, count, groups.size());
-    }
     int firstRow = rows;
     int at = start;
     lastKey.truncate(0);
     lastHadOneKey = true;
-    while (rows < firstRow + count) {
+    do {
       int fromRow = rows;
       int keysFrom = sortColumn == null ? 0 : sortColumn.values.size();
       int strideRows = Math.min(firstRow + count - rows, STRIDE_ROWS);
@@ -124,7 +156,11 @@ public final class ParquetFile implements AutoCloseable {
         sinceStride = 0;
         cutPages(false);
       }
+    } while (rows < firstRow + count && !isFull());
+    if (place != null) {
+      buckets.add(place.bucket, place.offset, rows - firstRow, groups.size());
     }
+    return rows - firstRow;
   }
 
   /** Adds rows by column, to a {@link #copying} file. */
@@ -161,6 +197,7 @@ public final class ParquetFile implements AutoCloseable {
     }
     groups.add(new RowGroup(rows - groupFirstRow, written));
     groupFirstRow = rows;
+    heldBytes += (long) CHUNK_BYTES * chunks.length + row.pathChars;
   }
 
   /** The file must have a row. */
@@ -207,11 +244,12 @@ public final class ParquetFile implements AutoCloseable {
       sinceStride += end - at + shredder.takeNestedLevels();
       at = end;
     } while (rows < toRow && !strideIsOver());
+    addedBytes += at - start;
     return at;
   }
 
   private boolean strideIsOver() {
-    return sinceStride >= STRIDE || rows % STRIDE_ROWS == 0;
+    return sinceStride >= STRIDE || (rows & strideMask) == 0;
   }
 
   private void endRuns() {
@@ -223,13 +261,18 @@ public final class ParquetFile implements AutoCloseable {
   private void cutPages(boolean last) {
     endRuns();
     long room = last ? 0 : dictionaryBytes;
+    long levels = 0;
     for (int i = 0; i < columns.length; i++) {
       Column column = columns[i];
       column.fillTo(rows);
+      levels += column.defs.size() + column.reps.size();
       if (last ? column.defs.size() > 0 : column.pageIsFull(columns.length)) {
-        chunks[i].addPage(column, last);
+        heldBytes += chunks[i].addPage(column, last);
+        column.trim(columns.length);
       }
       room -= chunks[i].keepDictionaryWithin(room);
     }
+    // Their arrays may be twice as long, and double again within the next stride.
+    Swelling.needing(3 * levels);
   }
 }

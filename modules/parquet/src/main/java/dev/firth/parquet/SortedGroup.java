@@ -4,6 +4,9 @@ import dev.firth.rowformat.Kind;
 import dev.firth.rowformat.SortKeys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +19,15 @@ final class SortedGroup implements Comparable<SortedGroup> {
   private static final int RUN_ROWS = 64;
 
   private final DecodedColumn[] columns;
+  private final int keyColumn;
   private final int offsetColumn;
+
+  /** The rows that are still to be left out of all the columns but those two. */
+  private final BitSet omitted;
+
+  /** The place in those columns of the next row. */
+  private int position;
+
   private final SortKeys keys = new SortKeys();
 
   /** Where each run starts, and lastly the number of rows; and the number of each run's key. */
@@ -26,7 +37,9 @@ final class SortedGroup implements Comparable<SortedGroup> {
   private int runs;
   private int next;
 
-  private SortedGroup(DecodedColumn[] columns, int rows, int key, int offset) {
+  private SortedGroup(DecodedColumn[] columns, int rows, int key, int offset, BitSet omitted) {
+    this.omitted = omitted;
+    this.keyColumn = key;
     this.columns = columns;
     this.offsetColumn = offset;
     ByteBuffer values = columns[key].values.view();
@@ -44,9 +57,22 @@ final class SortedGroup implements Comparable<SortedGroup> {
     firstRows[runs] = rows;
   }
 
-  /** The two indexes are places among the columns, neither of which may hold a null. */
-  static SortedGroup of(DecodedColumn[] columns, int rows, int key, int offset) {
-    SortedGroup found = new SortedGroup(columns, rows, key, offset);
+  /**
+   * The two indexes are places among the columns. Those must be whole, and hold no null.
+   *
+   * @param omitted the rows to leave out, which must not be all
+   */
+  static SortedGroup of(
+      DecodedColumn[] columns, int allRows, int key, int offset, BitSet omitted, boolean whole) {
+    int rows = allRows - omitted.cardinality();
+    if (rows < allRows) {
+      int[] starts = IntStream.rangeClosed(0, allRows).toArray();
+      int[] kept = IntStream.range(0, allRows).filter(at -> !omitted.get(at)).toArray();
+      Arrays.setAll(
+          columns,
+          i -> whole || i == key || i == offset ? columns[i].reordered(starts, kept) : columns[i]);
+    }
+    SortedGroup found = new SortedGroup(columns, rows, key, offset, whole ? new BitSet() : omitted);
     if (found.isSorted()) {
       return found;
     }
@@ -57,7 +83,7 @@ final class SortedGroup implements Comparable<SortedGroup> {
     keyFirstRows[found.keys.size()] = rows;
     int[] order = found.keys.sorted();
     Arrays.setAll(columns, i -> columns[i].reordered(keyFirstRows, order));
-    return new SortedGroup(columns, rows, key, offset);
+    return new SortedGroup(columns, rows, key, offset, new BitSet());
   }
 
   boolean isEmpty() {
@@ -83,16 +109,48 @@ final class SortedGroup implements Comparable<SortedGroup> {
     return firstRows[next + 1] - firstRows[next];
   }
 
-  /** Moves the next run to the end of the given columns, and returns its size in bytes. */
-  long moveRun(Column[] into) {
+  /**
+   * Moves the next run to the end of the given columns, and returns its size in bytes.
+   *
+   * @param afterRow is told a column's place after each of its rows that may have been huge
+   */
+  long moveRun(Column[] into, IntConsumer afterRow) {
+    int rows = nextRows();
     long bytes = 0;
-    for (int i = 0; i < columns.length; i++) {
-      bytes += columns[i].moveRows(nextRows(), into[i]);
+    for (int moved = 0; moved < rows; ) {
+      skipOmitted();
+      int count = omitted.isEmpty() ? rows : 1;
+      while (moved + count < rows && !omitted.get(position + count)) {
+        count++;
+      }
+      for (int i = 0; i < columns.length; i++) {
+        if (!columns[i].mayHaveHugeRows()) {
+          bytes += columns[i].moveRows(count, into[i]);
+          continue;
+        }
+        for (int row = 0; row < count; row++) {
+          bytes += columns[i].moveRows(1, into[i]);
+          afterRow.accept(i);
+        }
+      }
+      moved += count;
+      position += count;
     }
     if (++next == runs) {
+      skipOmitted();
       Arrays.stream(columns).forEach(DecodedColumn::requireAllMoved);
     }
     return bytes;
+  }
+
+  private void skipOmitted() {
+    int rows = omitted.nextClearBit(position) - position;
+    for (int i = 0; rows > 0 && i < columns.length; i++) {
+      if (i != keyColumn && i != offsetColumn) {
+        columns[i].moveRows(rows, null);
+      }
+    }
+    position += rows;
   }
 
   /** Whether the next run has the key of the run that the other group gave out last. */

@@ -29,6 +29,15 @@ public final class StoredFile {
   /** What a decoded column takes in memory besides its levels and values. */
   private static final int COLUMN_BYTES = 300;
 
+  /** A row group of more levels than this is decoded in windows, which take about as much. */
+  private static final int WHOLE_LEVELS = 8 << 20;
+
+  private static final int LEAST_WINDOW = 64;
+  private static final int MOST_WINDOW = 4_096;
+
+  /** About the most that the packed levels of one page of each column take together. */
+  private static final long PACKED_BYTES = 32 << 20;
+
   /** One column of a row group. {@code rawBytes} is its size before compression. */
   public record StoredChunk(
       long start, long end, long levels, long nulls, long rawBytes, boolean zstd) {}
@@ -41,6 +50,21 @@ public final class StoredFile {
 
     public long end() {
       return chunks.getLast().end;
+    }
+
+    /**
+     * How many levels of each column to decode at once, or {@link DecodedColumn#WHOLE}.
+     *
+     * @param columns its own, and any that are added as nulls
+     */
+    public int window(int columns) {
+      long levels = (long) rows * (columns - chunks.size());
+      for (StoredChunk chunk : chunks) {
+        levels += chunk.levels;
+      }
+      return levels <= WHOLE_LEVELS
+          ? DecodedColumn.WHOLE
+          : Math.clamp(WHOLE_LEVELS / 2 / columns, LEAST_WINDOW, MOST_WINDOW);
     }
   }
 
@@ -60,6 +84,10 @@ public final class StoredFile {
   private final List<SchemaElement> schema;
   private final long plainBytes;
   private final long groupBytes;
+  private final long levelBytes;
+
+  /** Whether each row group is in order of key. Releases up to 0.3.0 did not sort theirs. */
+  final boolean sorted;
 
   /** Throws {@link IllegalArgumentException} for a file of any other writer or version. */
   public StoredFile(byte[] bytes) {
@@ -81,6 +109,9 @@ public final class StoredFile {
         chunks.add(chunk(column.getMeta_data(), end, fileBytes));
         end = chunks.getLast().end;
       }
+      if (!groups.isEmpty() && chunks.size() != leaves()) {
+        throw new IllegalArgumentException("The row groups differ in their columns");
+      }
       groups.add(new StoredGroup(Math.toIntExact(group.getNum_rows()), chunks));
     }
     this.buckets = text(footer, Footer.BUCKETS).orElse(null);
@@ -92,6 +123,8 @@ public final class StoredFile {
             .orElse(Map.of());
     this.plainBytes = text(footer, Footer.PLAIN_BYTES).map(Long::valueOf).orElse(0L);
     this.groupBytes = text(footer, Footer.GROUP_BYTES).map(Long::valueOf).orElse(plainBytes);
+    this.sorted = text(footer, Footer.GROUP_BYTES).isPresent();
+    this.levelBytes = countLevelBytes();
   }
 
   /** How many of a file's last bytes hold its footer, given at least its last eight. */
@@ -162,9 +195,62 @@ public final class StoredFile {
     return plainBytes;
   }
 
-  /** The most memory that one of its row groups takes once decoded. */
+  /** The same in a merge, where each row takes a byte for each leaf that this file lacks. */
+  public long plainBytesAmong(int leaves) {
+    return plainBytes + rows() * (leaves - leaves());
+  }
+
+  /** The part of {@link #plainBytes} that is levels. */
+  public long levelBytes() {
+    return levelBytes;
+  }
+
+  /** The size in the file of its largest row group. */
+  public long storedGroupBytes() {
+    return groups.stream().mapToLong(group -> group.end() - group.start()).max().orElse(0);
+  }
+
+  /** About the most memory that decoding one of its row groups takes. */
   public long groupBytes() {
-    return groupBytes + (long) schema.size() * COLUMN_BYTES;
+    long rawBytes =
+        groups.stream()
+            .mapToLong(group -> group.chunks.stream().mapToLong(StoredChunk::rawBytes).sum())
+            .max()
+            .orElse(0);
+    long inWindows = plainBytes - levelBytes + 2L * WHOLE_LEVELS + Math.min(rawBytes, PACKED_BYTES);
+    return Math.min(groupBytes, inWindows) + (long) schema.size() * COLUMN_BYTES;
+  }
+
+  /** The same in a merge whose output has so many leaves. A group to be sorted is decoded whole. */
+  public long groupBytesAmong(int leaves) {
+    long added = (long) leaves - leaves();
+    long nulls = added * groups.stream().mapToLong(StoredGroup::rows).max().orElse(0);
+    return added * COLUMN_BYTES
+        + (sorted
+            ? groupBytes() + Math.min(nulls, WHOLE_LEVELS)
+            : groupBytes + nulls + (long) schema.size() * COLUMN_BYTES);
+  }
+
+  /** A level takes two bytes within a list or a map, and otherwise one. */
+  private long countLevelBytes() {
+    long bytes = 0;
+    int leaf = 0;
+    int openInCollection = 0;
+    for (SchemaElement element : schema) {
+      boolean repeated = openInCollection > 0;
+      if (repeated) {
+        openInCollection += element.getNum_children() - 1;
+      } else if (element.getRepetition_type() == FieldRepetitionType.REPEATED) {
+        openInCollection = element.getNum_children();
+      }
+      if (element.isSetType() && leaf < leaves()) {
+        for (StoredGroup group : groups) {
+          bytes += group.chunks.get(leaf).levels * (repeated ? 2 : 1);
+        }
+        leaf++;
+      }
+    }
+    return Math.min(bytes, plainBytes);
   }
 
   /** How many bytes after the row groups say when a merged file's rows were logged. */

@@ -136,7 +136,8 @@ public final class Workspace implements AutoCloseable {
 
   @Override
   public void close() {
-    long held = (long) page.array().length + flat.array().length + 4L * ints.length;
+    long held =
+        (long) page.array().length + flat.array().length + packed.array().length + 4L * ints.length;
     if (held > KEPT_BYTES || !IDLE.offerFirst(this)) {
       zstd.close();
       nearby.close();

@@ -52,6 +52,20 @@ public final class Bytes {
     size = 0;
   }
 
+  /** If it has room for more than so many bytes, gives up the room that it does not use. */
+  public void trim(int mostBytes) {
+    if (array.length - SLACK > mostBytes) {
+      array = Arrays.copyOf(array, size + SLACK);
+    }
+  }
+
+  public void dropFirst(int length) {
+    if (length > 0) {
+      size -= length;
+      System.arraycopy(array, length, array, 0, size);
+    }
+  }
+
   /** Adds bytes as they happen to be, zeros if never written, and returns the first one's index. */
   public int extend(int length) {
     int at = size;

@@ -52,6 +52,9 @@ public final class Field {
   /** How many primitive fields this is made of. */
   public final int leaves;
 
+  /** The length of those fields' paths together. A file repeats them for each row group. */
+  public final long pathChars;
+
   public final Range range;
 
   /** Whether every pattern of {@link #width} bytes is a valid value. */
@@ -86,6 +89,7 @@ public final class Field {
     this.childIndexes = nested.isEmpty() ? Map.of() : HashMap.newHashMap(nested.size());
     this.requiredBits = new byte[RowBytes.bitmapBytes(children.length)];
     int below = 0;
+    long chars = 0;
     for (int i = 0; i < children.length; i++) {
       NestedField child = nested.get(i);
       String childPath = depth == 0 ? child.name() : path + "." + child.name();
@@ -93,7 +97,9 @@ public final class Field {
       childIndexes.put(child.name(), i);
       requiredBits[i >>> 3] |= (byte) (child.isRequired() ? 1 << (i & 7) : 0);
       below += children[i].leaves;
+      chars += children[i].pathChars;
     }
+    this.pathChars = children.length == 0 ? path.length() : chars;
     this.leaves = Math.max(1, below);
     if (kind == Kind.STRUCT) {
       addFormerNames(history, depth == 0);

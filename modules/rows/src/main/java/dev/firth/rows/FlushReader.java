@@ -17,6 +17,8 @@ import dev.firth.parquet.Workspace;
 import dev.firth.rowformat.Bytes;
 import dev.firth.rowformat.Field;
 import dev.firth.rowformat.OffsetRows;
+import dev.firth.rowformat.RowBytes;
+import dev.firth.wire.Limits;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -38,6 +40,11 @@ public final class FlushReader {
 
   /** The most bytes in a range of several row groups. */
   public static final int RANGE_BYTES = 4 << 20;
+
+  /** More than nearly any flush, whose ranges are then all fetched at once. */
+  private static final long DECODING_FETCH_BYTES = 48 << 20;
+
+  private static final long FEW_LEVELS = 8 << 20;
 
   private final StoredFile file;
   private final int schemaId;
@@ -66,7 +73,18 @@ public final class FlushReader {
     this.written = layout.row(schemaId);
     this.bucketColumn = stored.leavesBefore(StreamLayout.BUCKET_COLUMN);
     this.offsetColumn = stored.leavesBefore(StreamLayout.OFFSET_COLUMN);
-    this.rowBytes = Math.ceilDiv(file.plainBytes(), file.rows());
+    long valueBytes = file.plainBytes() - file.levelBytes();
+    this.rowBytes = Math.ceilDiv(valueBytes + structureBytes(), file.rows());
+  }
+
+  /**
+   * About how much of the rows is not values. A level takes at most a byte. Where there are very
+   * many, most take a bit, or lie in a null struct and take nothing.
+   */
+  private long structureBytes() {
+    long bitmaps = file.rows() * RowBytes.bitmapBytes(written.children.length);
+    long asBits = Math.clamp(file.levelBytes() / Byte.SIZE, FEW_LEVELS, Limits.WRITE_BYTES);
+    return Math.min(file.levelBytes(), Math.max(bitmaps, asBits));
   }
 
   /** The schema of the rows that it gives. */
@@ -164,10 +182,14 @@ public final class FlushReader {
       return rangesOf(groups);
     }
 
-    /** About the most memory that it takes at once, with all its ranges. */
+    /** The ranges, in sets of which each should be added before the next is fetched. */
+    public List<List<Range>> turns() {
+      return inTurns(ranges(), DECODING_FETCH_BYTES);
+    }
+
+    /** About the most memory that it takes at once. */
     public long memoryBytes() {
-      return ranges().stream().mapToLong(Range::length).sum()
-          + file.groupBytes()
+      return passBytes(turns())
           + rowBytes() * wanted.stream().mapToLong(BucketIndex.Entry::rows).sum();
     }
 
@@ -212,6 +234,30 @@ public final class FlushReader {
     return rangesOf(groups);
   }
 
+  /** Sets of ranges that each have at most so many bytes, or else one range. */
+  public static List<List<Range>> inTurns(List<Range> ranges, long mostBytes) {
+    List<List<Range>> turns = new ArrayList<>();
+    long room = 0;
+    for (Range range : ranges) {
+      if (turns.isEmpty() || range.length() > room) {
+        turns.add(new ArrayList<>());
+        room = mostBytes;
+      }
+      turns.getLast().add(range);
+      room -= range.length();
+    }
+    return turns;
+  }
+
+  /** About how much memory it takes to fetch and decode such sets, without the rows. */
+  public long passBytes(List<List<Range>> turns) {
+    return file.groupBytes()
+        + turns.stream()
+            .mapToLong(turn -> turn.stream().mapToLong(Range::length).sum())
+            .max()
+            .orElse(0);
+  }
+
   /** Offers every row of a range, in the file's order. */
   public void decode(Range range, Fetched fetched, Outputs outputs) {
     decodeGroups(file.groups.stream(), range, fetched, outputs);
@@ -243,13 +289,15 @@ public final class FlushReader {
       StoredGroup group, Fetched fetched, Workspace workspace, Outputs outputs) {
     Bytes buckets = positions(group, bucketColumn, fetched, workspace);
     Bytes offsets = positions(group, offsetColumn, fetched, workspace);
+    int window = group.window(leaves.size());
     List<DecodedCursor> columns = new ArrayList<>();
     for (int i = 0; i < leaves.size(); i++) {
       if (i != bucketColumn && i != offsetColumn) {
-        columns.add(new DecodedCursor(column(group, i, fetched, workspace)));
+        columns.add(new DecodedCursor(column(group, i, fetched, workspace, window)));
       }
     }
     Assembler assembler = new Assembler(written, columns);
+    List<DecodedCursor> growing = columns.stream().filter(DecodedCursor::mayHaveHugeRows).toList();
     int skipped = 0;
     for (int row = 0; row < group.rows(); row++) {
       long offset = offsets.getLong(Long.BYTES * row);
@@ -264,9 +312,11 @@ public final class FlushReader {
       }
       assembler.writeRow(rows.output());
       rows.endRow(offset);
+      growing.forEach(DecodedCursor::endRow);
     }
-    skipRows(columns, skipped);
-    columns.forEach(DecodedCursor::requireAllUsed);
+    for (DecodedCursor column : columns) {
+      column.skipLastRows(skipped);
+    }
   }
 
   private static void skipRows(List<DecodedCursor> columns, int rows) {
@@ -276,15 +326,21 @@ public final class FlushReader {
   }
 
   private Bytes positions(StoredGroup group, int column, Fetched fetched, Workspace workspace) {
-    Bytes values = column(group, column, fetched, workspace).values;
+    Bytes values = column(group, column, fetched, workspace, DecodedColumn.WHOLE).values;
     if (values.size() != group.rows() * leaves.get(column).width()) {
       throw new IllegalArgumentException("Not every row has a bucket and an offset");
     }
     return values;
   }
 
-  private DecodedColumn column(StoredGroup group, int column, Fetched from, Workspace workspace) {
+  private DecodedColumn column(
+      StoredGroup group, int column, Fetched from, Workspace workspace, int window) {
     return DecodedColumn.of(
-        leaves.get(column), group.chunks().get(column), from.bytes, from.position, workspace);
+        leaves.get(column),
+        group.chunks().get(column),
+        from.bytes,
+        from.position,
+        workspace,
+        window);
   }
 }

@@ -29,7 +29,24 @@ final class KeyRuns {
       int bytes,
       int bucket,
       long offset,
-      int key) {}
+      int key) {
+    /** The run without so many of its first rows. */
+    Keyed without(int firstRows) {
+      int at = start;
+      for (int i = 0; i < firstRows; i++) {
+        at = RowBytes.skip(source, rows, at);
+      }
+      return new Keyed(
+          source,
+          rows,
+          at,
+          rowCount - firstRows,
+          start + bytes - at,
+          bucket,
+          offset + firstRows,
+          key);
+    }
+  }
 
   private final int keyFieldId;
   private final SortKeys keys = new SortKeys();

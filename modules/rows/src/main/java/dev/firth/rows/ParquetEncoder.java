@@ -1,32 +1,41 @@
 package dev.firth.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.parquet.FinishedFile;
-import dev.firth.parquet.GroupSize;
 import dev.firth.parquet.LogTimes;
 import dev.firth.parquet.ParquetFile;
 import dev.firth.rowformat.Field;
 import dev.firth.rowformat.LoggedRows;
-import dev.firth.rowformat.Prefetch;
 import dev.firth.rowformat.RowBytes;
 import dev.firth.rows.PartitionIndex.Group;
 import dev.firth.rows.PartitionIndex.Run;
 import dev.firth.rows.Partitioner.Partition;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Turns checked rows into one Parquet file for each Iceberg partition, in the layout's current
+ * Turns checked rows into a Parquet file for each Iceberg partition, in the layout's current
  * schema, with its rows ordered by key and then offset, in row groups that a query for one key can
  * skip. Rows that were never logged keep their order, in one row group. The files can be made a few
  * at a time, by any number of threads at once.
+ *
+ * <p>Nulls can make a file far larger than its rows. So a partition whose file swells gets several
+ * (see {@link Batch}), and rows may keep an earlier schema (see {@link Stretches}).
  */
 public final class ParquetEncoder {
   /** The offset of imported rows, whose {@code _bucket} and {@code _offset} are null. */
@@ -37,8 +46,11 @@ public final class ParquetEncoder {
   /** A flush's columns hold one row group at a time, and start with room for so many rows. */
   private static final int USUAL_GROUP_ROWS = 2_048;
 
-  private static final int ROW_HEAD_BYTES = 128;
-  private static final int FETCHED_RUN_BYTES = 8 << 10;
+  /** The {@linkplain ParquetFile#excess excess} that {@link Batch#first} allows. */
+  private static final long FIRST_EXCESS_BYTES = 4 << 20;
+
+  /** The same for {@link Batch#next}. */
+  public static final long MOST_EXCESS_BYTES = 32 << 20;
 
   /**
    * For how many columns a flush's files have metrics between them. Many files are small ones, and
@@ -48,9 +60,7 @@ public final class ParquetEncoder {
 
   private final StreamLayout layout;
   private final List<LoggedRows> shares;
-  private final Field target;
-  private final int bucketColumn;
-  private final int offsetColumn;
+  private final int columns;
   private final Set<Integer> filteredFields;
   private final int metricsColumns;
   private final boolean flush;
@@ -59,7 +69,22 @@ public final class ParquetEncoder {
   /** The constructor compiles every share's schema, so that later threads only read this. */
   private final Map<Integer, Field> sources = new HashMap<>();
 
-  private final PartitionIndex index = new PartitionIndex();
+  private final List<Planned> planned = new ArrayList<>();
+
+  /** A file's schema, and the places among its leaves of the two columns that Firth fills in. */
+  private record Target(Field row, int bucketColumn, int offsetColumn) {
+    static Target of(StreamLayout layout, int schemaId) {
+      Schema schema = requireNonNull(layout.schemas().get(schemaId));
+      Field row = Field.row(schema.columns(), layout.spec());
+      return new Target(
+          row,
+          row.leavesBefore(StreamLayout.BUCKET_COLUMN),
+          row.leavesBefore(StreamLayout.OFFSET_COLUMN));
+    }
+  }
+
+  /** The rows of the partitions that have one hash, in one stretch. */
+  private record Planned(Target target, Group runs) {}
 
   /** The shares' buffers must stay valid for as long as files are asked for. */
   public ParquetEncoder(StreamLayout layout, List<LoggedRows> unordered) {
@@ -76,22 +101,37 @@ public final class ParquetEncoder {
     this.mixedKeys = mixedKeys;
     this.layout = layout;
     this.shares = inOrder(unordered);
-    this.target = Field.row(layout.schema().columns(), layout.spec());
-    this.bucketColumn = target.leavesBefore(StreamLayout.BUCKET_COLUMN);
-    this.offsetColumn = target.leavesBefore(StreamLayout.OFFSET_COLUMN);
     this.filteredFields = EncodedFile.filteredFields(layout);
     PartitionFinder finder = new PartitionFinder(layout, sources);
+    Stretches stretches = new Stretches(layout);
+    Map<Stretches.Stretch, PartitionIndex> indexes = new LinkedHashMap<>();
     Indexer indexer = new Indexer();
+    Stretches.Stretch last = null;
     for (LoggedRows share : shares) {
+      Stretches.Stretch stretch = stretches.next(share, finder.source(share));
+      if (!stretch.equals(last)) {
+        indexer.index = indexes.computeIfAbsent(stretch, _ -> new PartitionIndex());
+        last = stretch;
+      }
       finder.partitioner(share).forEachRun(share, indexer);
       indexer.share++;
     }
+    Map<Integer, Target> targets = new HashMap<>();
+    indexes.forEach(
+        (stretch, index) -> {
+          Target target = targets.computeIfAbsent(stretch.schemaId(), id -> Target.of(layout, id));
+          for (int number = 0; number < index.groups(); number++) {
+            planned.add(new Planned(target, index.group(number)));
+          }
+        });
+    this.columns = targets.values().stream().mapToInt(target -> target.row.leaves).max().orElse(0);
     this.flush = !shares.isEmpty() && shares.getFirst().offset() != UNLOGGED;
     this.metricsColumns =
         Math.min(FinishedFile.METRICS_COLUMNS, METRICS_PER_FLUSH / (flush ? files() : 1));
   }
 
-  private final class Indexer implements Partitioner.RunAction {
+  private static final class Indexer implements Partitioner.RunAction {
+    PartitionIndex index = new PartitionIndex();
     int share;
 
     @Override
@@ -104,34 +144,166 @@ public final class ParquetEncoder {
   public static List<EncodedFile> encode(
       StreamLayout layout, List<LoggedRows> shares, ByteBufAllocator allocator) {
     ParquetEncoder encoder = new ParquetEncoder(layout, shares);
-    return encoder.encode(0, encoder.files(), allocator);
-  }
-
-  /** How many files there are, if partitions that have the same hash are counted as one. */
-  public int files() {
-    return index.groups();
-  }
-
-  /** How many columns each file has. */
-  public int columns() {
-    return target.leaves;
-  }
-
-  /** The files whose numbers are {@code from} up to, but not including, {@code to}. */
-  public List<EncodedFile> encode(int from, int to, ByteBufAllocator allocator) {
-    PartitionFinder finder = new PartitionFinder(layout, sources);
-    List<EncodedFile> files = new ArrayList<>();
+    Batch batch = encoder.batch(0, encoder.files());
+    List<EncodedFile> files = batch.first(allocator);
     try {
-      for (int number = from; number < to; number++) {
-        index
-            .group(number)
-            .split(run -> partitionOf(run, finder))
-            .forEach(part -> files.add(write(part.partition(), part.runs(), finder, allocator)));
+      while (batch.hasMore()) {
+        files.addAll(batch.next(allocator));
       }
       return files;
     } catch (RuntimeException | OutOfMemoryError failure) {
       files.forEach(file -> file.bytes().release());
       throw failure;
+    }
+  }
+
+  /**
+   * How many files there are, if none swells, and partitions that have the same hash are counted as
+   * one.
+   */
+  public int files() {
+    return planned.size();
+  }
+
+  /** How many columns a file has, at most. */
+  public int columns() {
+    return columns;
+  }
+
+  /** The files whose numbers are {@code from} up to, but not including, {@code to}. */
+  public Batch batch(int from, int to) {
+    return new Batch(planned.subList(from, to).iterator());
+  }
+
+  /**
+   * Some of the files, which are made in steps of bounded memory. The {@link #first} step makes all
+   * of them, unless they swell. Its calls must not overlap.
+   */
+  public final class Batch {
+    private final PartitionFinder finder = new PartitionFinder(layout, sources);
+    private final Iterator<Planned> unopened;
+    private final Queue<Output> open = new ArrayDeque<>();
+
+    /** That of the files of the step that is under way. */
+    private long excessBytes;
+
+    private Batch(Iterator<Planned> unopened) {
+      this.unopened = unopened;
+    }
+
+    public boolean hasMore() {
+      return !open.isEmpty() || unopened.hasNext();
+    }
+
+    /** The files before the first that swells, which may be none. It keeps nothing of that one. */
+    public List<EncodedFile> first(ByteBufAllocator allocator) {
+      return step(true, allocator);
+    }
+
+    /** At least one more file. Between these steps it keeps the order of a partition's rows. */
+    public List<EncodedFile> next(ByteBufAllocator allocator) {
+      return step(false, allocator);
+    }
+
+    private List<EncodedFile> step(boolean first, ByteBufAllocator allocator) {
+      List<EncodedFile> files = new ArrayList<>();
+      excessBytes = 0;
+      try {
+        while (hasMore() && excessBytes < FIRST_EXCESS_BYTES) {
+          if (open.isEmpty()) {
+            Planned next = unopened.next();
+            next.runs
+                .split(run -> partitionOf(run, finder))
+                .forEach(part -> open.add(new Output(next.target, part)));
+          }
+          Output output = open.element();
+          EncodedFile file = first ? output.whole(allocator) : output.piece(allocator);
+          if (file == null) {
+            break;
+          }
+          files.add(file);
+          if (!output.ended) {
+            break;
+          }
+          open.remove();
+        }
+        return files;
+      } catch (RuntimeException | OutOfMemoryError failure) {
+        files.forEach(file -> file.bytes().release());
+        throw failure;
+      }
+    }
+
+    /** The file, or the files, of one partition. */
+    private final class Output {
+      private final Target target;
+      private final PartitionIndex.Part part;
+      private @Nullable SortedRuns rest;
+      boolean ended;
+
+      Output(Target target, PartitionIndex.Part part) {
+        this.target = target;
+        this.part = part;
+      }
+
+      /** All the rows in one file, or null if that swells. */
+      @Nullable EncodedFile whole(ByteBufAllocator allocator) {
+        try (ParquetFile file = begin(FIRST_EXCESS_BYTES)) {
+          SortedRuns.End end = SortedRuns.End.NO_MORE_ROWS;
+          if (flush) {
+            end = sorted(layout.hasKey() && !mixedKeys.get()).fill(file, target.row);
+          } else {
+            part.runs().forEach(run -> addUnlogged(run, file, finder));
+          }
+          if (end != SortedRuns.End.MIXED_KEYS) {
+            ended = end == SortedRuns.End.NO_MORE_ROWS;
+            return ended ? finish(file, allocator) : null;
+          }
+        }
+        mixedKeys.set(true);
+        return whole(allocator);
+      }
+
+      /** As many of the next rows as one file may hold. */
+      @Nullable EncodedFile piece(ByteBufAllocator allocator) {
+        if (!flush) {
+          return whole(allocator);
+        } else if (rest == null) {
+          rest = sorted(false);
+        }
+        try (ParquetFile file = begin(MOST_EXCESS_BYTES)) {
+          ended = rest.fill(file, target.row) == SortedRuns.End.NO_MORE_ROWS;
+          return finish(file, allocator);
+        }
+      }
+
+      private SortedRuns sorted(boolean byFirstKey) {
+        return new SortedRuns(layout.keyFieldId(), shares, part.runs(), finder, byFirstKey);
+      }
+
+      private ParquetFile begin(long mostExcessBytes) {
+        Field row = target.row;
+        int rows = part.runs().rowCount();
+        int firstRows = flush ? Math.min(rows, USUAL_GROUP_ROWS) : rows;
+        ParquetFile file =
+            new ParquetFile(row, target.bucketColumn, target.offsetColumn, firstRows);
+        if (flush) {
+          file.sortedBy(row.leavesBefore(row.children[row.indexOf(layout.sortFieldId())].name));
+          file.limitExcess(mostExcessBytes);
+        }
+        return file;
+      }
+
+      /** Each of a partition's files has the times of all its rows. */
+      private EncodedFile finish(ParquetFile file, ByteBufAllocator allocator) {
+        FinishedFile finished = file.finish();
+        Metrics metrics = finished.metrics(metricsColumns, filteredFields);
+        LogTimes.Writer times = new LogTimes.Writer();
+        part.runs().forEach(run -> times.add(shares.get(run.share()), run.firstRow()));
+        ByteBuf bytes = finished.copy(allocator, times);
+        excessBytes += file.excess(bytes.readableBytes());
+        return new EncodedFile(bytes, layout.spec(), part.partition(), metrics);
+      }
     }
   }
 
@@ -174,103 +346,9 @@ public final class ParquetEncoder {
     return finder.partitioner(share).of(share, rows, run.start(), run.firstRow());
   }
 
-  private EncodedFile write(
-      Partition partition, Group group, PartitionFinder finder, ByteBufAllocator allocator) {
-    boolean byFirstKey = layout.hasKey() && !mixedKeys.get();
-    int firstRows = flush ? Math.min(group.rowCount(), USUAL_GROUP_ROWS) : group.rowCount();
-    try (ParquetFile file = new ParquetFile(target, bucketColumn, offsetColumn, firstRows)) {
-      if (!flush) {
-        group.forEach(run -> addUnlogged(run, file, finder));
-      } else if (!addSorted(group, file, finder, byFirstKey)) {
-        mixedKeys.set(true);
-        return write(partition, group, finder, allocator);
-      }
-      FinishedFile finished = file.finish();
-      Metrics metrics = finished.metrics(metricsColumns, filteredFields);
-      LogTimes.Writer times = new LogTimes.Writer();
-      group.forEach(run -> times.add(shares.get(run.share()), run.firstRow()));
-      return new EncodedFile(finished.copy(allocator, times), layout.spec(), partition, metrics);
-    }
-  }
-
-  /** Gives up, and answers false, if a share that was placed by its first key has another. */
-  private boolean addSorted(
-      Group group, ParquetFile file, PartitionFinder finder, boolean byFirstKey) {
-    file.sortedBy(target.leavesBefore(target.children[target.indexOf(layout.sortFieldId())].name));
-    KeyRuns section = new KeyRuns(layout.keyFieldId());
-    Prefetch prefetch = new Prefetch();
-    Iterator<Run> ahead = group.iterator();
-    int taken = 0;
-    for (Run whole : group) {
-      if (taken++ % Prefetch.RANGES == 0) {
-        for (int i = 0; i < Prefetch.RANGES && ahead.hasNext(); i++) {
-          Run run = ahead.next();
-          LoggedRows share = shares.get(run.share());
-          int bytes = byFirstKey ? 0 : share.meanRowBytes() * run.rowCount();
-          prefetch.add(share.bytes(), run.start(), fetchedBytes(bytes, run.rowCount()));
-        }
-        prefetch.fetch();
-      }
-      LoggedRows share = shares.get(whole.share());
-      if (byFirstKey && KeyRuns.isShortShare(whole, share) && !section.isFull()) {
-        section.addByFirstKey(whole, share, finder.source(share));
-        continue;
-      }
-      Run left = section.add(whole, share, finder.source(share));
-      while (left.rowCount() > 0) {
-        if (!addSection(section, file, byFirstKey)) {
-          return false;
-        }
-        section = new KeyRuns(layout.keyFieldId());
-        left = section.add(left, share, finder.source(share));
-      }
-    }
-    return addSection(section, file, byFirstKey);
-  }
-
-  private boolean addSection(KeyRuns section, ParquetFile file, boolean checkKeys) {
-    GroupSize size = GroupSize.ofFlush(section.bytes(), target.leaves);
-    KeyRuns.Keyed[] runs = section.sorted();
-    Prefetch prefetch = new Prefetch();
-    long groupBytes = 0;
-    for (int i = 0; i < runs.length; i++) {
-      if (i % Prefetch.RANGES == 0) {
-        for (int j = i; j < Math.min(i + Prefetch.RANGES, runs.length); j++) {
-          KeyRuns.Keyed run = runs[j];
-          prefetch.add(run.rows(), run.start(), fetchedBytes(run.bytes(), run.rowCount()));
-        }
-        prefetch.fetch();
-      }
-      KeyRuns.Keyed next = runs[i];
-      if (size.mayEnd(groupBytes)
-          && (size.mustEnd(groupBytes) || !section.sameKey(runs[i - 1], next))) {
-        file.endGroup();
-        groupBytes = size.excess(groupBytes);
-      }
-      int rowBytes = Math.ceilDiv(next.bytes(), next.rowCount());
-      ParquetFile.Place place = new ParquetFile.Place(next.bucket(), next.offset());
-      file.add(next.source(), next.rows(), next.start(), next.rowCount(), rowBytes, place);
-      if (checkKeys && !file.lastHadOneKey()) {
-        return false;
-      }
-      groupBytes += next.bytes();
-    }
-    file.endGroup();
-    return true;
-  }
-
   private void addUnlogged(Run run, ParquetFile file, PartitionFinder finder) {
     LoggedRows share = shares.get(run.share());
     ByteBuffer rows = RowBytes.littleEndian(share.bytes());
     file.add(finder.source(share), rows, run.start(), run.rowCount(), share.meanRowBytes(), null);
-  }
-
-  /**
-   * How much of a run to bring into the cache, as the rows were logged a second ago and in another
-   * order. Long rows are read only at their start, until the file is copied.
-   */
-  private static int fetchedBytes(int bytes, int rows) {
-    int wanted = bytes > (long) rows * ParquetFile.SHORT_ROW_BYTES ? 0 : bytes;
-    return Math.min(Math.max(wanted, ROW_HEAD_BYTES), FETCHED_RUN_BYTES);
   }
 }

@@ -39,6 +39,9 @@ public final class RowSchema {
    */
   private static final long CELLS_PER_WRITE = 1_000_000_000;
 
+  /** Each partition's file repeats the columns' names, so very long ones count as more columns. */
+  private static final int NAME_CHARS_PER_COLUMN = 256;
+
   private final Schema schema;
   private final PartitionSpec spec;
   private final Field row;
@@ -46,6 +49,10 @@ public final class RowSchema {
   private final int buckets;
   private final int columns;
   private final PartitionLimits limits;
+
+  /** No flushed file can have such a schema, so nothing would bound the nulls of its rows. */
+  private final boolean predatesStreams;
+
   private final WriteRules rules;
   private final TimeRules times;
   private final Collection<Schema> history;
@@ -64,7 +71,9 @@ public final class RowSchema {
     times = rules.times();
     this.history = history;
     this.columns = StreamLayout.columns(current);
-    this.limits = new PartitionLimits(row, current, spec, columns);
+    this.predatesStreams = StreamLayout.hasPositions(current) && !StreamLayout.hasPositions(schema);
+    int asColumns = (int) Math.max(columns, row.pathChars / NAME_CHARS_PER_COLUMN);
+    this.limits = new PartitionLimits(row, current, spec, asColumns);
     this.schema = schema;
     this.spec = spec;
     this.row = row;
@@ -190,6 +199,11 @@ public final class RowSchema {
   private void check(ByteBuffer rows, int rowCount, int bucket, boolean hashKeys) {
     if (rowCount < 1) {
       throw invalid("A share must have at least one row");
+    }
+    if (predatesStreams) {
+      throw invalid(
+          "Schema %d is from before the table took streams. Open the table again."
+              .formatted(schemaId()));
     }
     ByteBuffer bytes = RowBytes.littleEndian(rows);
     RowChecker checker = new RowChecker(row, bytes);

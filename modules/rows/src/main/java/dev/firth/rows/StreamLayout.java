@@ -86,6 +86,12 @@ public record StreamLayout(
     return column.name().equals(BUCKET_COLUMN) || column.name().equals(OFFSET_COLUMN);
   }
 
+  /** Whether a schema has those columns, as each does once its table takes streams. */
+  static boolean hasPositions(Schema schema) {
+    return schema.asStruct().field(BUCKET_COLUMN) != null
+        && schema.asStruct().field(OFFSET_COLUMN) != null;
+  }
+
   /** This layout, for files that are partitioned by another of the table's specs. */
   public StreamLayout in(PartitionSpec other) {
     return new StreamLayout(schemas, schemaId, other, keyFieldId, buckets, specs, revision, rules);

@@ -111,7 +111,8 @@ class FileLayoutTest {
     }
     AtomicBoolean mixedKeys = new AtomicBoolean();
 
-    EncodedFile file = new ParquetEncoder(LAYOUT, shares, mixedKeys).encode(0, 1, HEAP).getFirst();
+    EncodedFile file =
+        new ParquetEncoder(LAYOUT, shares, mixedKeys).batch(0, 1).first(HEAP).getFirst();
 
     assertThat(Reference.read(SCHEMA, file)).isEqualTo(sorted());
     assertThat(mixedKeys).isTrue();
@@ -122,7 +123,8 @@ class FileLayoutTest {
     AtomicBoolean mixedKeys = new AtomicBoolean();
 
     new ParquetEncoder(LAYOUT, shares(3_000, 20, i -> "robot-" + i % 700), mixedKeys)
-        .encode(0, 1, HEAP);
+        .batch(0, 1)
+        .first(HEAP);
 
     assertThat(mixedKeys).isFalse();
   }

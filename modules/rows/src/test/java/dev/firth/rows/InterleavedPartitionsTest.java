@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.firth.rowformat.LoggedRows;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -23,22 +22,8 @@ class InterleavedPartitionsTest {
   @ParameterizedTest
   @CsvSource({"2, 4000000", "5000, 4000000"})
   void rowsThatTakeTurnsAmongPartitionsFitASmallHeap(int partitions, int rows) throws Exception {
-    Process child =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx100m",
-                "-XX:+UseSerialGC",
-                "-cp",
-                System.getProperty("java.class.path"),
-                InterleavedPartitionsTest.class.getName(),
-                "" + partitions,
-                "" + rows)
-            .redirectErrorStream(true)
-            .start();
-
-    assertThat(new String(child.getInputStream().readAllBytes(), UTF_8))
+    assertThat(SmallHeap.run(100, InterleavedPartitionsTest.class, partitions, rows))
         .contains("%d files of %2$d to %2$d rows".formatted(partitions, rows / partitions));
-    assertThat(child.waitFor()).isZero();
   }
 
   static void main(String[] arguments) {

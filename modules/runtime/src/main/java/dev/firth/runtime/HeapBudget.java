@@ -42,6 +42,8 @@ public final class HeapBudget {
   /** The rest of the heap is for the collector, and for what nobody counts. */
   private static final int FULL_PERCENT = 85;
 
+  private static final int LARGEST_PERCENT = 60;
+
   /** Writes, and readers, may each have this part of the heap however full it is. */
   private static final int ASSURED_PERCENT = 3;
 
@@ -80,6 +82,11 @@ public final class HeapBudget {
   public long ceiling(Kind kind) {
     long forWrites = heapBytes / 100 * FULL_PERCENT - 3L * Limits.WRITE_BYTES;
     return kind == Kind.WRITING ? forWrites : forWrites - heapBytes / 100 * 15;
+  }
+
+  /** An idle node admits work of any size, so what could need more than this must be refused. */
+  public long largestWorkBytes() {
+    return heapBytes / 100 * LARGEST_PERCENT;
   }
 
   /**

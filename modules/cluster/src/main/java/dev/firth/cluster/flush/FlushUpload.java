@@ -1,10 +1,14 @@
 package dev.firth.cluster.flush;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.firth.cluster.Context;
 import dev.firth.cluster.Counters;
 import dev.firth.rows.EncodedFile;
 import dev.firth.rows.ParquetEncoder;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.MemoryUse;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.iceberg.DataKey;
 import dev.firth.tables.manifest.Entries;
@@ -23,6 +27,9 @@ import org.apache.iceberg.PartitionSpec;
  * Uploads one flush's files. A file is encoded only when the node has a slot to upload it in, and
  * only its compressed manifest entry outlives the upload. So memory does not grow with the number
  * of files. A flush asks for one batch of slots at a time, so flushes take turns.
+ *
+ * <p>Nor does it grow with the nulls in the rows. Files that those make large wait for one of the
+ * node's few turns, and each is stored before the next is encoded.
  */
 final class FlushUpload {
   /** Enough files for their entries to compress well, and few enough to encode in a moment. */
@@ -36,13 +43,16 @@ final class FlushUpload {
 
   private static final long WATCH_MS = 500;
 
+  /** A swollen file's pages, and the levels that its columns gather for their next ones. */
+  private static final long SWOLLEN_HEAP_BYTES = 3 * ParquetEncoder.MOST_EXCESS_BYTES;
+
   private final Runnable afterEachFile;
   private final CompletableFuture<Void> leadingFilesStored;
   private final Context context;
   private final StreamTable table;
   private final PartitionSpec spec;
   private final String incarnation;
-  private final List<CompletableFuture<Entries>> batches = new ArrayList<>();
+  private final List<CompletableFuture<List<Entries>>> batches = new ArrayList<>();
   private boolean failed;
 
   /** The incarnation is the one whose log holds the rows. */
@@ -61,9 +71,9 @@ final class FlushUpload {
     this.incarnation = incarnation;
   }
 
-  /** Uploads files that are already encoded, without waiting for slots. */
-  void add(List<EncodedFile> files) {
-    track(upload(files, () -> {}));
+  /** Uploads a batch whose first files are already encoded, without waiting for slots. */
+  void add(List<EncodedFile> files, ParquetEncoder.Batch batch) {
+    track(withRest(upload(files, () -> {}), batch));
   }
 
   /**
@@ -75,14 +85,13 @@ final class FlushUpload {
     start(encoder, from, started);
     return started
         .thenCompose(_ -> Futures.map(batches, batch -> batch))
+        .thenApply(all -> all.stream().flatMap(List::stream).toList())
         .whenComplete((_, _) -> leadingFilesStored.complete(null));
   }
 
   private void start(ParquetEncoder encoder, int from, CompletableFuture<Void> started) {
-    if (from < encoder.files() && (context.life().over() || unwritable())) {
-      track(
-          CompletableFuture.failedFuture(
-              new FirthException(ErrorCode.UNAVAILABLE, "Flushing has stopped")));
+    if (from < encoder.files() && hasStopped()) {
+      track(stopped());
     }
     if (from == encoder.files() || failed) {
       started.complete(null);
@@ -101,7 +110,7 @@ final class FlushUpload {
   }
 
   /** Each file gives its slots back as soon as it is stored, so a slow put holds up no other. */
-  private CompletableFuture<Entries> encodeAndUpload(
+  private CompletableFuture<List<Entries>> encodeAndUpload(
       ParquetEncoder encoder, int from, int to, int slotsPerFile) {
     ByteBufAllocator allocator = context.allocator();
     int[] held = {to - from};
@@ -114,14 +123,54 @@ final class FlushUpload {
           }
         };
     Runnable releaseAll = () -> IntStream.range(0, held[0]).forEach(_ -> releaseOne.run());
-    CompletableFuture<Entries> batch =
+    ParquetEncoder.Batch batch = encoder.batch(from, to);
+    CompletableFuture<List<Entries>> first =
         context
             .loop()
-            .bulk(() -> encoder.encode(from, to, allocator))
+            .bulk(() -> batch.first(allocator))
             .thenCompose(files -> upload(files, releaseOne))
             .whenComplete((_, _) -> releaseAll.run());
-    watch(batch, releaseAll);
-    return batch;
+    watch(first, releaseAll);
+    return withRest(first, batch);
+  }
+
+  /** Follows a batch's first files with those that have swollen, if there are any. */
+  private CompletableFuture<List<Entries>> withRest(
+      CompletableFuture<List<Entries>> first, ParquetEncoder.Batch batch) {
+    return first.thenCompose(
+        entries ->
+            batch.hasMore()
+                ? context.swollenBatches().acquire(1).thenCompose(_ -> takeTurn(batch, entries))
+                : first);
+  }
+
+  private CompletableFuture<List<Entries>> takeTurn(
+      ParquetEncoder.Batch batch, List<Entries> entries) {
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    Futures.on(ended, _ -> context.swollenBatches().release(1), _ -> {});
+    CompletableFuture<List<Entries>> all =
+        uploadRest(batch, new ArrayList<>(entries)).whenComplete((_, _) -> ended.complete(null));
+    watch(all, () -> ended.complete(null));
+    return all;
+  }
+
+  private CompletableFuture<List<Entries>> uploadRest(
+      ParquetEncoder.Batch batch, List<Entries> entries) {
+    if (!batch.hasMore()) {
+      return completedFuture(entries);
+    } else if (failed || hasStopped()) {
+      return stopped();
+    }
+    ByteBufAllocator allocator = context.allocator();
+    CompletableFuture<List<EncodedFile>> encoding =
+        context.loop().bulk(() -> batch.next(allocator));
+    return context
+        .loop()
+        .heap()
+        .count(MemoryUse.FLUSHES, SWOLLEN_HEAP_BYTES, encoding)
+        .thenCompose(files -> upload(files, () -> {}))
+        .thenAccept(entries::addAll)
+        .thenCompose(_ -> uploadRest(batch, entries));
   }
 
   /** The puts of an unwritable table fail only after 30 s, and other tables need the slots. */
@@ -133,11 +182,19 @@ final class FlushUpload {
     }
   }
 
+  private boolean hasStopped() {
+    return context.life().over() || unwritable();
+  }
+
+  private static <T> CompletableFuture<T> stopped() {
+    return failedFuture(new FirthException(ErrorCode.UNAVAILABLE, "Flushing has stopped"));
+  }
+
   private boolean unwritable() {
     return context.storage().stuckPuts().excuses(table.dataPrefix());
   }
 
-  private void track(CompletableFuture<Entries> batch) {
+  private void track(CompletableFuture<List<Entries>> batch) {
     batches.add(batch);
     Futures.on(batch, _ -> {}, _ -> failed = true);
     if (batches.size() == LEADING_BATCHES) {
@@ -145,7 +202,10 @@ final class FlushUpload {
     }
   }
 
-  private CompletableFuture<Entries> upload(List<EncodedFile> files, Runnable afterEach) {
+  private CompletableFuture<List<Entries>> upload(List<EncodedFile> files, Runnable afterEach) {
+    if (files.isEmpty()) {
+      return completedFuture(List.of());
+    }
     List<String> keys = files.stream().map(_ -> freshKey()).toList();
     CompletableFuture<Entries> entries = describe(files, keys);
     CompletableFuture<List<String>> stored =
@@ -153,7 +213,8 @@ final class FlushUpload {
             IntStream.range(0, files.size()).boxed().toList(),
             i -> put(keys.get(i), files.get(i)).whenComplete((_, _) -> afterEach.run()));
     return Futures.both(
-        stored, entries, (landed, _) -> landed.equals(keys) ? entries : describe(files, landed));
+            stored, entries, (landed, _) -> landed.equals(keys) ? entries : describe(files, landed))
+        .thenApply(List::of);
   }
 
   private CompletableFuture<Entries> describe(List<EncodedFile> files, List<String> keys) {

@@ -53,7 +53,9 @@ public final class FlushWriter {
         parts.forEach(part -> part.first().forEach(file -> file.bytes().release()));
         throw failure;
       }
-      if (parts.stream().allMatch(part -> part.firstCount() == part.encoder().files())) {
+      if (parts.stream()
+          .allMatch(
+              part -> part.firstCount() == part.encoder().files() && !part.batch().hasMore())) {
         rowsFree.complete(null);
       }
     }
@@ -79,7 +81,11 @@ public final class FlushWriter {
    * another might give them any number of files, or wrong partitions.
    */
   private record OfSpec(
-      PartitionSpec spec, ParquetEncoder encoder, int firstCount, List<EncodedFile> first) {
+      PartitionSpec spec,
+      ParquetEncoder encoder,
+      int firstCount,
+      ParquetEncoder.Batch batch,
+      List<EncodedFile> first) {
     static OfSpec encode(
         StreamLayout layout,
         List<LoggedRows> shares,
@@ -87,7 +93,8 @@ public final class FlushWriter {
         ByteBufAllocator allocator) {
       ParquetEncoder encoder = new ParquetEncoder(layout, shares, mixedKeys);
       int count = Math.min(encoder.files(), FIRST_FILES);
-      return new OfSpec(layout.spec(), encoder, count, encoder.encode(0, count, allocator));
+      ParquetEncoder.Batch batch = encoder.batch(0, count);
+      return new OfSpec(layout.spec(), encoder, count, batch, batch.first(allocator));
     }
   }
 
@@ -128,7 +135,7 @@ public final class FlushWriter {
                       incarnation,
                       encoded.afterEachFile,
                       encoded.leadingFilesStored);
-              upload.add(part.first());
+              upload.add(part.first(), part.batch());
               return upload.finish(part.encoder(), part.firstCount());
             })
         .whenComplete((_, _) -> encoded.rowsFree.complete(null))

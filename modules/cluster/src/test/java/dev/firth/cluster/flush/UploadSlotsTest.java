@@ -15,6 +15,7 @@ import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.tables.Flush;
 import dev.firth.tables.StreamTable;
+import dev.firth.tables.manifest.Entries;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.List;
@@ -53,10 +54,34 @@ class UploadSlotsTest {
     assertThat(stuck).as("a flush that lacks files").isCompletedExceptionally();
   }
 
+  /** Each of these files has 3 MB of names for its one row. */
+  @Test
+  void filesThatAreFarLargerThanTheirRowsAreHeldAFewAtATime() {
+    store.hold(STUCK);
+    CompletableFuture<Flush> swollen = flush(STUCK, 40, 1_500_000);
+    loop.advance(100);
+    assertThat(store.requests()).isBetween(1L, 6L);
+
+    CompletableFuture<Flush> other = flush("tables/other/", 100);
+    loop.advance(100);
+    assertThat(other).isCompleted();
+
+    store.release();
+    loop.advance(2_000);
+    assertThat(swollen).isCompleted();
+    assertThat(swollen.join().files().stream().mapToLong(Entries::rows).sum()).isEqualTo(40);
+    assertThat(context.swollenBatches().used()).isZero();
+  }
+
   private CompletableFuture<Flush> flush(String prefix, int files) {
+    return flush(prefix, files, 1);
+  }
+
+  private CompletableFuture<Flush> flush(String prefix, int files, int nameChars) {
     Schema schema =
         new Schema(
             optional(1, "key", Types.StringType.get()),
+            optional(4, "n".repeat(nameChars), Types.IntegerType.get()),
             optional(2, StreamLayout.BUCKET_COLUMN, Types.IntegerType.get()),
             optional(3, StreamLayout.OFFSET_COLUMN, Types.LongType.get()));
     PartitionSpec spec = PartitionSpec.builderFor(schema).identity("key").build();

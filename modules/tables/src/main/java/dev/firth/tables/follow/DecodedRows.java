@@ -7,6 +7,7 @@ import dev.firth.parquet.BucketIndex;
 import dev.firth.parquet.StoredFile.Range;
 import dev.firth.rowformat.OffsetRows;
 import dev.firth.rows.FlushReader;
+import dev.firth.runtime.Batched;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.HeapBudget;
@@ -134,23 +135,32 @@ final class DecodedRows {
       OpenFile open, List<BucketIndex.Entry> wanted) {
     FlushReader.Decoding pass = open.reader().new Decoding(wanted);
     // The rows are copied once more when they are sorted.
-    long heapBytes = 2 * pass.memoryBytes();
+    long heapBytes = pass.memoryBytes() + wanted.stream().mapToLong(open::bytes).sum();
     return decoding.run(
         pass.memoryBytes(),
-        () -> heap.runOrRefuse(MemoryUse.DECODING, heapBytes, () -> run(open, pass)));
+        () -> {
+          reads.requireRoom(open.file().key(), heapBytes);
+          return heap.runOrRefuse(MemoryUse.DECODING, heapBytes, () -> run(open, pass));
+        });
   }
 
   private CompletableFuture<Map<Integer, OffsetRows>> run(
       OpenFile open, FlushReader.Decoding pass) {
+    return Batched.each(pass.turns(), 1, ranges -> add(open, pass, ranges))
+        .thenCompose(_ -> reads.parse(open.file().key(), pass::finish));
+  }
+
+  private CompletableFuture<Void> add(
+      OpenFile open, FlushReader.Decoding pass, List<Range> ranges) {
     String key = open.file().key();
     CompletableFuture<FlushReader.Decoding> added = completedFuture(pass);
-    for (Range range : pass.ranges()) {
+    for (Range range : ranges) {
       added =
           Futures.both(
               added,
               footers.fetch(open, range),
               (_, bytes) -> reads.parse(key, () -> pass.add(range, bytes)));
     }
-    return added.thenCompose(_ -> reads.parse(key, pass::finish));
+    return added.thenAccept(_ -> {});
   }
 }

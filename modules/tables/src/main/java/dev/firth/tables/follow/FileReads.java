@@ -51,6 +51,16 @@ final class FileReads {
         .thenApply(found -> new Fetched(bytes(key, found), range.position()));
   }
 
+  /** Throws TOO_LARGE if reading a file takes more memory than this node could ever spare. */
+  void requireRoom(String key, long bytes) {
+    if (bytes > loop.heap().largestWorkBytes()) {
+      throw new FirthException(
+          ErrorCode.TOO_LARGE,
+          "Reading %s takes %d MiB of heap, and this node can spare %d. Use a node with more --memory."
+              .formatted(storage.uri(key), bytes >> 20, loop.heap().largestWorkBytes() >> 20));
+    }
+  }
+
   /** Runs a parser off the loop, and names the file in its failure. */
   <T> CompletableFuture<T> parse(String key, Supplier<T> parser) {
     return loop.serve(

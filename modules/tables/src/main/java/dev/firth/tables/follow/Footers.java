@@ -27,6 +27,9 @@ final class Footers {
   /** About what an open file takes besides the bytes that were read. */
   private static final int OPEN_BYTES = 16 << 10;
 
+  /** A footer takes about so many times its size while it is parsed. */
+  private static final int PARSED_TIMES = 8;
+
   private final FileReads reads;
   private final Gate opening;
   private final Cache<String, OpenFile> open;
@@ -113,9 +116,11 @@ final class Footers {
         .thenCompose(
             tail -> {
               long needed = StoredFile.footerBytes(tail.bytes());
-              return needed > tail.bytes().length && needed < file.bytes()
-                  ? tail(file, needed)
-                  : completedFuture(tail);
+              if (needed <= tail.bytes().length || needed >= file.bytes()) {
+                return completedFuture(tail);
+              }
+              reads.requireRoom(file.key(), PARSED_TIMES * needed);
+              return tail(file, needed);
             });
   }
 

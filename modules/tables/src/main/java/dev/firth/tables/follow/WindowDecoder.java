@@ -23,7 +23,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,22 +175,33 @@ final class WindowDecoder {
                                     footers
                                         .open(layout, file)
                                         .whenComplete((_, _) -> waiting.remove(file.key(), picks))
-                                        .thenCompose(open -> pass(open, picks))))),
+                                        .thenCompose(open -> pass(open, picks, bytes))))),
         _ -> picks.values().forEach(pick -> pick.done.complete(null)),
         error -> picks.values().forEach(pick -> pick.done.completeExceptionally(error)));
   }
 
-  private CompletableFuture<Void> pass(OpenFile open, Map<Integer, Pick> picks) {
+  /** Only the footer tells whether the pass takes more than has been counted for it. */
+  private CompletableFuture<Void> pass(OpenFile open, Map<Integer, Pick> picks, long counted) {
+    FlushReader reader = open.reader();
+    List<List<Range>> turns =
+        FlushReader.inTurns(
+            reader.ranges(open.index(), picks.keySet()), RANGES_AT_ONCE * FlushReader.RANGE_BYTES);
+    long bytes = reader.passBytes(turns);
+    reads.requireRoom(open.file().key(), bytes);
+    long more = Math.max(0, bytes - counted);
+    return loop.heap()
+        .runWhenRoom(
+            loop, MemoryUse.DECODING, more, () -> decoding.count(more, pass(open, picks, turns)));
+  }
+
+  private CompletableFuture<Void> pass(
+      OpenFile open, Map<Integer, Pick> picks, List<List<Range>> turns) {
     FlushReader reader = open.reader();
     picks.values().forEach(pick -> pick.schemaId = reader.schemaId());
     FlushReader.Outputs outputs =
         (bucket, offset) -> picks.get(bucket) instanceof Pick pick ? pick.output(offset) : null;
-    List<List<Range>> batches =
-        reader.ranges(open.index(), picks.keySet()).stream()
-            .gather(Gatherers.windowFixed(RANGES_AT_ONCE))
-            .toList();
     return Futures.both(
-        Batched.each(batches, 1, ranges -> decodeInTurn(open, ranges, outputs)),
+        Batched.each(turns, 1, ranges -> decodeInTurn(open, ranges, outputs)),
         Futures.each(
             List.copyOf(picks.entrySet()), each -> readTimes(open, each.getKey(), each.getValue())),
         (_, _) -> Futures.done().thenRun(() -> picks.values().forEach(Pick::charge)));
