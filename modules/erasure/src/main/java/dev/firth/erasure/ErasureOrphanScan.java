@@ -51,6 +51,9 @@ final class ErasureOrphanScan {
   private final List<String> found = new ArrayList<>();
   private final Set<String> unreadable = new HashSet<>();
 
+  /** Copies for followers that lack the rows. Another erasure may be about to commit them. */
+  private final Set<String> harmlessCopies = new HashSet<>();
+
   /** {@code discarded} has the keys that earlier searches have handed over, and is added to. */
   ErasureOrphanScan(
       ErasureTools tools,
@@ -221,12 +224,18 @@ final class ErasureOrphanScan {
   /** What cannot be read as Parquet, such as a manifest, is taken to hold the rows. */
   private CompletableFuture<List<String>> keyIfSuspect(Listed object) {
     List<String> key = List.of(object.key());
-    return Keys.isMeta(object.key()) || isFollowed(object.key())
+    return Keys.isMeta(object.key())
         ? completedFuture(key)
         : tools
             .eraser()
             .holdsAny(object, rows)
-            .thenApply(holds -> holds ? key : List.<String>of())
+            .thenApply(
+                holds -> {
+                  if (!holds && isFollowed(object.key())) {
+                    harmlessCopies.addAll(key);
+                  }
+                  return holds ? key : List.<String>of();
+                })
             .exceptionallyCompose( // It may only have been deleted since it was listed.
                 Futures.catching(
                     ObstacleException.class,
@@ -248,13 +257,16 @@ final class ErasureOrphanScan {
    * catalog reads an engine's manifests before it commits them, but not its data files.
    */
   private CompletableFuture<List<String>> discard() {
-    List<String> fresh = found.stream().filter(key -> !discarded.contains(key)).toList();
     return tools
         .context()
         .files()
         .current(table.ref().name())
         .thenCompose(
             version -> {
+              if (version.orElseThrow().erasures().size() == 1) {
+                found.addAll(harmlessCopies);
+              }
+              List<String> fresh = found.stream().filter(key -> !discarded.contains(key)).toList();
               List<String> imports = version.orElseThrow().openImports();
               List<String> keys = new ArrayList<>();
               List<String> obstacles = new ArrayList<>();

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.store.Feature;
 import dev.firth.tables.Flush;
 import dev.firth.tables.iceberg.Keys;
 import dev.firth.tables.manifest.Entries;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -370,6 +373,7 @@ class ReplayTest {
   @MethodSource("waysToLeave")
   void anErasureMakesNoGapOfRowsThatLeftInAnotherWay(String way, String hindrance)
       throws IOException {
+    allowCopiesBesideErasures();
     boolean withoutOffsets = hindrance.equals("rows without offsets");
     Engine engine =
         new Engine(
@@ -435,7 +439,7 @@ class ReplayTest {
     Follower follower = follower(16 << 20);
     Map<Long, Integer> expected = survivors(0, 4);
     assertThat(node.loop.await(follower.byOffset(0, 4, PAGE))).isEqualTo(expected).hasSize(10);
-    if (!hindrance.equals("none")) {
+    if (withoutOffsets) {
       assertFails(() -> follower.page(0, 3, PAGE), ErrorCode.OFFSET_NOT_KEPT, "earliest is 4");
     } else {
       expected.putAll(Map.of(0L, 50, 1L, 51, 3L, -2));
@@ -492,10 +496,8 @@ class ReplayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Erasures that overlap keep no copies of removed files",
-      withExceptions = AssertionError.class)
   void erasuresThatOverlapKeepTheRowsThatAnEngineRewrote() throws IOException {
+    allowCopiesBesideErasures();
     rewriteSixRows(row -> row);
     eraseBesideAnother(1);
     assertThat(follower(16 << 20).earliest(0)).isZero();
@@ -656,6 +658,116 @@ class ReplayTest {
     return node.loop.await(node.storage.list(Keys.followed(node.table().ref().uuid()))).size();
   }
 
+  /**
+   * Each copies the deleted file without its own rows. With slow reads, one expires the history
+   * while the other is copying, at whichever step the delay brings about.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0",
+    "0, 3000",
+    "2000, 3000",
+    "7000, 3000",
+    "2000, 40000",
+    "900000, 0",
+    "900000, 40000"
+  })
+  void erasuresThatOverlapKeepTheOtherRowsOfADeletedFileAndNoneOfTheirOwn(
+      long laterMs, long readMs) {
+    allowCopiesBesideErasures();
+    Engine engine = new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
+    write(6, () -> 1 + next % 3, 0);
+    engine.table().newDelete().deleteFile(node.firstFile(write(6, () -> 1 + next % 3, 0))).commit();
+    write(6, () -> 1 + next % 3, 0);
+    node.slowFolder = ".parquet";
+    node.dataReads = () -> node.loop.sleep(readMs / 10);
+
+    ErasureTest.call(node, "PUT", "one", "{'where': ['robot=1']}");
+    node.loop.advance(laterMs);
+    ErasureTest.call(node, "PUT", "two", "{'where': ['robot=2']}");
+    ErasureTest.awaitState(node, "one", "erased");
+    ErasureTest.awaitState(node, "two", "erased");
+
+    node.dataReads = Futures::done;
+    assertThat(node.loop.await(follower(16 << 20).byOffset(0, 0, PAGE)).values())
+        .containsExactly(2, 5, 8, 11, 14, 17);
+    assertThat(copiesForFollowers()).isOne();
+  }
+
+  /** The first erasure has made its copy, and is writing its root, when the second one expires. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyThatWasMadeBeforeAnotherErasuresExpiryIsNotKept(boolean hadRoot) {
+    allowCopiesBesideErasures();
+    Engine engine = new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
+    write(3, () -> 1 + next % 3, 0);
+    write(3, () -> 1 + next % 3, 0);
+    if (hadRoot) {
+      erase(77);
+    }
+    engine.table().newDelete().deleteFile(node.firstFile(write(6, () -> 1 + next % 3, 0))).commit();
+    write(3, () -> 3, 0);
+
+    eraseInReverse("'n=-1'", "'robot=2', 'n>5'");
+
+    assertThat(node.loop.await(follower(16 << 20).byOffset(0, 0, PAGE)).values())
+        .containsExactlyElementsOf(
+            IntStream.range(0, next).filter(n -> senders.get(n) != 2 || n <= 5).boxed().toList());
+  }
+
+  @Test
+  void aRowThatWasUpdatedToMatchIsNotKeptByAnErasureThatExpiresFirst() throws IOException {
+    allowCopiesBesideErasures();
+    rewriteSixRows(row -> row.getField("n").equals(4) ? row.copy("robot", 9) : row);
+
+    eraseInReverse("'robot=9'", "'robot=77'");
+
+    assertThat(follower(16 << 20).earliest(0)).isGreaterThan(4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A second erasure gives up the copies if the first has expired an engine's file",
+      withExceptions = AssertionError.class)
+  void erasuresThatOverlapAndBothRewriteAnEnginesFileKeepItsLoggedRows() throws IOException {
+    allowCopiesBesideErasures();
+    rewriteSixRows(row -> row);
+    ErasureTest.call(node, "PUT", "first", "{'where': ['n=4']}");
+    erase(1);
+    ErasureTest.awaitState(node, "first", "erased");
+    assertThat(follower(16 << 20).earliest(0)).isZero();
+  }
+
+  /** The first erasure is held up in writing its root until the second has expired the history. */
+  private void eraseInReverse(String first, String second) {
+    ErasureTest.call(node, "PUT", "one", "{'where': [" + first + "]}");
+    node.loop.advance(5_000);
+    ErasureTest.call(node, "PUT", "two", "{'where': [" + second + "]}");
+    ErasureTest.awaitState(node, "two", "expiring");
+    List<String> manifests = new ArrayList<>();
+    CompletableFuture<Void> awake = new CompletableFuture<>();
+    node.calls =
+        (method, key) -> {
+          if (method.equals("putIf") && key.endsWith(Keys.MANIFEST)) {
+            manifests.add(key);
+          }
+        };
+    node.manifestPuts =
+        () -> manifests.getLast().equals(manifests.getFirst()) ? awake : Futures.done();
+    while (!ErasureTest.call(node, "GET", "two", "").path("state").asText().equals("deleting")) {
+      node.loop.advance(1_000);
+    }
+    assertThat(ErasureTest.call(node, "GET", "one", "").path("state").asText())
+        .isEqualTo("expiring");
+    awake.complete(null);
+    ErasureTest.awaitState(node, "one", "erased");
+    ErasureTest.awaitState(node, "two", "erased");
+  }
+
+  private void allowCopiesBesideErasures() {
+    node.storage.level().met(Feature.COPIES_BESIDE_ERASURES.level());
+  }
+
   private void eraseBesideAnother(int robot) {
     ErasureTest.call(node, "PUT", "other-" + next, "{'where': ['robot=77']}");
     erase(robot);
@@ -695,10 +807,8 @@ class ReplayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "They keep no copies, and a joined snapshot has only the time of its last version",
-      withExceptions = AssertionError.class)
   void soDoErasuresThatOverlap() {
+    allowCopiesBesideErasures();
     assertThinnedTimesOutlast(this::eraseBesideAnother);
   }
 

@@ -5,6 +5,9 @@ public enum Feature {
   /** A bucket's record may name a tail in a log that is not sealed, as a planned move leaves it. */
   LIVE_TAILS(7),
 
+  /** An erasure may keep copies for followers while others of its table are under way. */
+  COPIES_BESIDE_ERASURES(8),
+
   /** An offer of flushes may reach its committer in several calls. */
   OFFERS_IN_PARTS(8);
 

@@ -294,11 +294,8 @@ final class TableDraft {
             : root.apply(cut.apply(), Set.of(), uploads.counter())
                 .filter(_ -> root.canFollow(before));
     ErasureMark mark = erasures.get(erase.id());
-    // Copies that were made before another erasure opened may have its rows.
-    boolean keepsCopies =
-        root != null && !FollowedCopy.in(root.added().getFirst().summary()).isEmpty();
     if (after.isEmpty()
-        || (keepsCopies && erasures.size() > 1)
+        || (root != null && mayRestoreErasedRows(root, before))
         || mark == null
         || !Objects.equals(mark.sealed(), erase.sealed())
         || !cut.keepsCurrentVersion()
@@ -314,6 +311,17 @@ final class TableDraft {
         Writers.toCarry(before, after.get(), definition.properties(), nowMs)) {
       addSnapshot(new Summary(DataOperations.REPLACE, List.of(), List.of(), 0, 0), position);
     }
+  }
+
+  /**
+   * Copies for followers may have the rows of an erasure that has expired the history since they
+   * were made. That one has left a root, in place of any that these were made behind.
+   */
+  private static boolean mayRestoreErasedRows(Splice root, Metadata before) {
+    Set<Long> main = before.lineage();
+    return root.lender() == null
+        && !FollowedCopy.in(root.added().getFirst().summary()).isEmpty()
+        && before.snapshots().stream().anyMatch(snap -> snap.isRoot() && main.contains(snap.id()));
   }
 
   /** Tells whether the hold has changed. */

@@ -2,6 +2,7 @@ package dev.firth.tables.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.firth.store.Feature;
 import dev.firth.tables.Head;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.commit.Change;
@@ -152,13 +153,16 @@ public final class TableErasures {
     }
     StreamTable table = StreamTable.of(found.definition, found.table.progress());
     long nowMs = context.loop().wallMs();
-    // This expiry may take the files that show which logged rows another erasure has removed.
-    RemovedFiles.Copier ifAlone =
-        found.table.erasures().size() == 1 ? copier : _ -> completedFuture(Optional.empty());
+    boolean alone = found.table.erasures().size() == 1;
+    RemovedFiles.Copier allowed =
+        alone || context.storage().level().allows(Feature.COPIES_BESIDE_ERASURES)
+            ? copier
+            : _ -> completedFuture(Optional.empty());
     return context
         .loop()
         .background(() -> Expiry.kept(found.history, found.definition.properties(), nowMs))
-        .thenCompose(kept -> survey.upTo(table, found.history, first, kept.horizonMs(), ifAlone))
+        .thenCompose(
+            kept -> survey.upTo(table, found.history, first, kept.horizonMs(), alone, allowed))
         .thenApply(Optional::of);
   }
 

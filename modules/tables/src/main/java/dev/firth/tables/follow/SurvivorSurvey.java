@@ -69,6 +69,11 @@ public final class SurvivorSurvey {
   /** Whether rows that engines wrote, and that are not erased, go with the expiring versions. */
   private boolean losesEnginesRows;
 
+  /** The snapshot that the history began with when the copies were made. */
+  private long copiedBehind;
+
+  private boolean alone;
+
   /** The last version whose removals have been looked at. */
   private long surveyed = -1;
 
@@ -85,9 +90,16 @@ public final class SurvivorSurvey {
    * For a root before {@code first}. A second call looks only at the versions that are new to it.
    *
    * @param horizonMs what earlier erasures have left from before this time is given up
+   * @param alone whether the table has no other erasure under way
    */
   public CompletableFuture<Survivors> upTo(
-      StreamTable table, Metadata history, Snap first, long horizonMs, RemovedFiles.Copier copier) {
+      StreamTable table,
+      Metadata history,
+      Snap first,
+      long horizonMs,
+      boolean alone,
+      RemovedFiles.Copier copier) {
+    this.alone = alone;
     return loop.background(() -> Expiring.of(table, history, first))
         .thenCompose(
             expiring -> {
@@ -101,11 +113,13 @@ public final class SurvivorSurvey {
               List<FlushedFile> untraceable = new ArrayList<>();
               if (surveyed < 0) {
                 copiedAfter = last;
+                copiedBehind = expiring.oldest;
                 removed.addAll(listings.copies(expiring.timeline));
                 untraceable.addAll(
                     listings.copies(
                         expiring.timeline.copies().stream().filter(FollowedCopy::untraceable)));
-              } else if (last != null && !last.equals(copiedAfter)) {
+              } else if ((last != null && !last.equals(copiedAfter))
+                  || (!alone && !copies.isEmpty() && expiring.oldest != copiedBehind)) {
                 throw new FirthException(
                     ErrorCode.CONFLICT, "Another erasure has expired the history meanwhile");
               }
@@ -221,7 +235,8 @@ public final class SurvivorSurvey {
   /** A snapshot that may have removed files. */
   private record Change(Snap parent, Snap snap, List<Long> offsets, boolean erases) {}
 
-  private record Expiring(Timeline timeline, Snap first, List<Change> changes, List<Mark> marks) {
+  private record Expiring(
+      Timeline timeline, long oldest, Snap first, List<Change> changes, List<Mark> marks) {
     static Expiring of(StreamTable table, Metadata history, Snap first) {
       List<Snap> snaps = new ArrayList<>(new Ancestry(history).before(first, Set.of()));
       snaps.add(first);
@@ -243,7 +258,8 @@ public final class SurvivorSurvey {
         }
         parent = snap;
       }
-      return new Expiring(new Timeline(table, history, null), first, changes, marks);
+      return new Expiring(
+          new Timeline(table, history, null), snaps.getFirst().id(), first, changes, marks);
     }
   }
 
@@ -299,13 +315,25 @@ public final class SurvivorSurvey {
       // The engine has not listed all that it removed.
       return raiseAll(change.offsets);
     }
-    return lossyUpTo(table, change, before, written)
+    return noteOthersTraces(table, change)
+        .thenCompose(_ -> lossyUpTo(table, change, before, written))
         .thenCompose(
             sequence ->
                 Batched.each(
                     written.stream().filter(m -> sequence >= 0 && m.deleted().files() > 0).toList(),
                     1,
                     manifest -> noteRemoved(table, manifest, sequence)));
+  }
+
+  /**
+   * The change may be another erasure's. Only the engine's files that it removed show which logged
+   * rows that one must leave out, and they go with this expiry.
+   */
+  private CompletableFuture<Void> noteOthersTraces(StreamTable table, Change change) {
+    return alone || !change.erases
+        ? Futures.done()
+        : removedOfEngines(table, change.snap)
+            .thenAccept(files -> losesEnginesRows |= !files.isEmpty());
   }
 
   /** Of the files that a change removes, those up to this version may take unerased rows along. */
