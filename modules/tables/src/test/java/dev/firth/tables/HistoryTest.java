@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
@@ -18,7 +19,8 @@ import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** What Iceberg's own library makes of history that has been thinned. */
 final class HistoryTest extends HistoryFixture {
@@ -68,17 +70,28 @@ final class HistoryTest extends HistoryFixture {
     }
   }
 
+  /** Where the limit falls among the joined appends and compactions decides what the root is. */
+  static Stream<Arguments> limitsAndCompactions() {
+    return Stream.of(2, 3, 5, 7, 16)
+        .flatMap(
+            n ->
+                Stream.of(
+                    Arguments.of(60_000, 2_000, n),
+                    Arguments.of(900_000, 20_000, n),
+                    Arguments.of(10_800_000, 240_000, n)));
+  }
+
   /** Followers, and reads of appends, find no row that a root has taken in. */
   @ParameterizedTest
-  @CsvSource({"60000, 2000", "900000, 20000", "10800000, 240000"})
-  void noRootTakesInAVersionThatIsWithinTheAgeLimit(long limitMs, long everyMs) {
+  @MethodSource("limitsAndCompactions")
+  void noRootTakesInAVersionThatIsWithinTheAgeLimit(long limitMs, long everyMs, int compactEvery) {
     String limit = "history.expire.max-snapshot-age-ms";
     table = cluster.create(1, "firth.recent-snapshots", "4", limit, Long.toString(limitMs));
     Map<Long, Long> madeMs = new HashMap<>();
     long roots = 0;
     for (int round = 1; round <= 3 * limitMs / everyMs; round++) {
       stream(1);
-      if (round % 7 == 0) {
+      if (round % compactEvery == 0) {
         UpkeepTest.compact(cluster, table, UpkeepTest.live(cluster));
       }
       madeMs.put(appended.lastKey(), cluster.loop.wallMs() - 2_000);

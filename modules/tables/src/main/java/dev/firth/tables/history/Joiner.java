@@ -102,15 +102,18 @@ final class Joiner {
    */
   private CompletableFuture<Stored> root(Gap gap, @Nullable Snap earlierRoot, List<Snap> expiring) {
     Snap after = gap.after();
-    NewSnapshot root = new NewSnapshot(context, table, deadline, after.sequence() - 1);
+    boolean parentKnown = !gap.snapshots().isEmpty();
+    Snap like = after.appends() && parentKnown ? gap.snapshots().getLast() : after;
+    // A joined append has the number of its last version, and the root has none of those.
+    long sequence =
+        Math.min(after.synthetic() ? like.sequence() : Long.MAX_VALUE, after.sequence() - 1);
+    NewSnapshot root = new NewSnapshot(context, table, deadline, sequence);
     NewSnapshot.Copy copy =
         (status, entry, into) -> {
           if (status != DELETED && !(after.appends() && entry.snapshotId() == after.id())) {
             into.add(entry);
           }
         };
-    boolean parentKnown = !gap.snapshots().isEmpty();
-    Snap like = after.appends() && parentKnown ? gap.snapshots().getLast() : after;
     Map<String, String> summary = summary(DataOperations.APPEND, Snap.ROOT, like);
     summary.putAll(VersionTimes.summary(expiring, graceMs));
     if (after.appends() && !parentKnown) {

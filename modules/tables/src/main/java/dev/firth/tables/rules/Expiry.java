@@ -176,8 +176,9 @@ public final class Expiry {
     // rows from followers. The version before it goes sooner, and then no longer holds it.
     metadata.snapshots().stream()
         .filter(snap -> lineage.contains(snap.id()) && snap.timestampMs() >= oldestMs)
+        .filter(snap -> !snap.isRoot() && snap.expiredMs().isEmpty())
         .findFirst()
-        .filter(snap -> snap.synthetic() && !snap.isRoot() && snap.expiredMs().isEmpty())
+        .filter(Snap::synthetic)
         .ifPresent(joined -> lasting.add(joined.id()));
     // A root that took the place of a young removal would take the removed rows with it.
     metadata.snapshots().stream()
