@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from dev_cluster import DevCluster
 
@@ -73,7 +74,6 @@ def test_what_adds_no_column(cluster: DevCluster, table: str, tmp_path: Path) ->
 
     assert "over 3 columns" in refusal("n,a,b\n1,2,3\n")
     assert "no such column" in refusal("title\nTrips\n")
-    assert "no such column" in refusal("n,x\n1,2\n")
     assert "_file" in refusal("n,_file\n1,2\n")
     assert cluster.catalog().load_table(table).schema().column_names == ["n", "east"]
 
@@ -102,11 +102,12 @@ def test_an_empty_column_does_not_fix_the_type_of_a_streamed_field(
     cluster.firth("table", "create", table, "n long", "--key=n", ADD)
     (tmp_path / "a.csv").write_text("n,lidar\n1,\n")
 
-    assert "--skip-column" in cluster.firth("import", table, str(tmp_path), check=False).stderr
+    assert "'lidar' is left out" in cluster.firth("import", table, str(tmp_path)).stderr
+    (tmp_path / "b.json").write_text('{"n": 3, "lidar": null}')
+    assert "'lidar' is left out" in cluster.firth("write", table, str(tmp_path / "b.json")).stderr
 
     path, row = f"/api/tables/{table}/writes", {"n": 2, "lidar": 7.5}
     assert cluster.request("POST", path, row, {"Idempotency-Key": "robot:1"})[0] == 200
-    cluster.firth("import", table, str(tmp_path))
     assert types(cluster, table, "lidar") == ["double"]
 
 
@@ -150,3 +151,19 @@ def test_a_written_file_adds_its_columns_and_a_repeat_nothing(
     assert "Wrote 0" in cluster.firth("write", table, str(file)).stdout
 
     assert sorted(cluster.read(table, 2)["km"].to_pylist()) == [0, 0.5]
+
+
+@pytest.mark.parametrize("command", ["import", "write"])
+def test_both_commands_take_former_names_and_wider_types(
+    cluster: DevCluster, table: str, tmp_path: Path, command: str
+) -> None:
+    cluster.firth("table", "create", table, "n long, km float, site string", "--key=n", ADD)
+    cluster.firth("table", "alter", table, "--rename=km=distance", "--rename=site=depot")
+    (folder := tmp_path / "site=north").mkdir()
+    (folder / "a.csv").write_text("n,km\n1,0.5\n")
+    (folder / "b.json").write_text('{"n": 2, "km": 1.5}')
+    pq.write_table(pa.table({"n": [3], "km": [0.1]}), folder / "c.parquet")
+    cluster.firth(command, table, str(tmp_path))
+    rows = cluster.read(table, 3).sort_by("n").to_pydict()
+    assert (rows["distance"], rows["depot"]) == ([0.5, 1.5, 0.1], ["north"] * 3)
+    assert "km" not in rows

@@ -34,7 +34,7 @@ def test_an_empty_column_takes_the_type_of_its_first_values(
     assert rows.column_names == ["robot", "battery", "km"]
     assert rows["battery"].drop_null().to_pylist() == [9.5, 10.5]
     assert cluster.polars(table).collect()["battery"].max() == 10.5
-    assert "firth.untyped-columns" not in cluster.catalog().load_table(table).properties
+    assert "firth.empty-fields" not in cluster.catalog().load_table(table).properties
 
 
 def test_values_beyond_the_sample_type_a_new_tables_column(
@@ -53,47 +53,103 @@ def test_members_are_typed_too_and_text_stays_text(
 ) -> None:
     nights = [(None, None, None), (None, None, "A1"), (1, 2.5, "7")]
     for night, (x, y, code) in enumerate(nights):
-        row = {"pose": {"x": x, "y": y}, "code": code}
+        row = {"n": night, "pose": {"x": x, "y": y}, "code": code}
         (tmp_path / f"{night}.json").write_text(json.dumps(row))
         cluster.firth("import", table, str(tmp_path), "--new-files")
 
-    assert {"pose": {"x": 1, "y": 2.5}, "code": "7"} in cluster.read(table, 0).to_pylist()
+    assert {"n": 2, "pose": {"x": 1, "y": 2.5}, "code": "7"} in cluster.read(table, 0).to_pylist()
 
 
-@pytest.mark.parametrize(("first", "options"), [("NA", []), ("", ["--key=robot"])])
-def test_a_column_that_may_hold_text_is_never_replaced(
-    cluster: DevCluster, table: str, tmp_path: Path, first: str, options: list[str]
+@pytest.mark.parametrize("options", [[], ["--key=robot"]])
+def test_no_column_is_made_or_dropped_for_want_of_values(
+    cluster: DevCluster, table: str, tmp_path: Path, options: list[str]
 ) -> None:
     nightly = "import", table, str(tmp_path), "--new-files", *options
-    (tmp_path / "0.csv").write_text(f"robot,battery\nr1,{first}\n")
+    (tmp_path / "0.csv").write_text('robot,a,b,c,km\nr0,NA,\\N,"",1\n')
+    (tmp_path / "0.json").write_text('{"robot":"r1","boxes":[],"extra":{},"pose":{"y":null}}')
+    assert "Field 'boxes' is left out" in cluster.firth(*nightly).stderr
+    assert "a" not in cluster.catalog().load_table(table).schema().column_names
+
+    (tmp_path / "1.csv").write_text("robot,a,b,c,km\nr2,9.5,7,,2\n")
+    (tmp_path / "1.json").write_text('{"robot":"r3","boxes":[{"x":1,"y":null}],"extra":{"v":true}}')
     cluster.firth(*nightly)
-    (tmp_path / "1.csv").write_text("robot,battery\nr1,9.5\n")
+    last = {"robot": "r4", "c": 0.5, "boxes": [{"x": 1, "y": 2.5}], "pose": {"y": 3}}
+    (tmp_path / "2.json").write_text(json.dumps(last))
+    cluster.firth(*(["write", table, str(tmp_path / "2.json")] if options else nightly))
 
-    assert "Column 'battery' is a string only" in cluster.firth(*nightly, check=False).stderr
-    if options:
-        written = cluster.firth("write", table, str(tmp_path / "1.csv"), check=False)
-        assert "Column 'battery' is a string only" in written.stderr
+    rows = cluster.read(table, 5).sort_by("robot").to_pylist()
+    assert [row["a"] for row in rows] == [None, None, 9.5, None, None]
+    assert (rows[2]["b"], rows[3]["extra"]) == (7, {"v": True})
+    assert last.items() <= rows[4].items()
+    loaded = cluster.catalog().load_table(table)
+    for schema in loaded.schemas().values():
+        assert schema.field_ids <= loaded.schema().field_ids, "a field was dropped"
 
-    cluster.firth("table", "alter", table, "--drop=battery")
-    cluster.firth("table", "alter", table, "--add=battery double")
-    cluster.firth(*nightly)
-    assert cluster.read(table, 0)["battery"].drop_null().to_pylist() == [9.5]
+    (tmp_path / "3.csv").write_text("robot,typo\nr5,\nr6,1\n")
+    refused = cluster.firth(
+        "import", table, str(tmp_path / "3.csv"), "--append", "--max-bad-rows=5", check=False
+    )
+    assert "column 'typo': the table has no such column" in refused.stderr
 
 
-def test_a_renamed_column_and_the_members_of_a_new_struct_still_wait_for_their_types(
+def test_files_without_a_header_keep_the_places_of_empty_fields(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
-    def night(n: int, **values: object) -> str:
-        (tmp_path / f"{n}.json").write_text(json.dumps({"n": n, **values}))
-        return cluster.firth("import", table, str(tmp_path), "--new-files").stderr
+    (tmp_path / "0.csv").write_text("n,a,b,km\n0,,,1\n")
+    cluster.firth("import", table, str(tmp_path), "--key=n")
+    for command, text in ("import", "1,,,2\n"), ("write", "2,,17,\n"), ("import", "3,0.5,,4\n"):
+        (file := tmp_path / f"{text[0]}.csv").write_text(text)
+        mode = ["--new-files"] if command == "import" else []
+        cluster.firth(command, table, str(file), "--no-header", *mode)
+    assert cluster.read(table, 4).sort_by("n").select(["a", "b", "km"]).to_pydict() == {
+        "a": [None, None, None, 0.5],
+        "b": [None, None, 17, None],
+        "km": [1, 2, None, 4],
+    }
 
-    night(0, battery=None, pose=None)
-    cluster.firth("table", "alter", table, "--rename=battery=charge")
-    night(1, charge=9.5, pose={"x": 1, "y": None})
 
-    assert cluster.read(table, 0)["charge"].drop_null().to_pylist() == [9.5]
-    night(2, pose={"x": 1, "y": 2.5})
-    assert {"x": 1, "y": 2.5} in cluster.read(table, 0)["pose"].to_pylist()
+def test_any_file_of_a_night_may_have_the_first_fractions(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    (tmp_path / "first.csv").write_text("n,slip\n-1,\n")
+    cluster.firth("import", table, str(tmp_path), "--new-files")
+    for n in range(40):
+        again = "n,slip\n" if n == 3 else ""
+        (tmp_path / f"{n:02}.csv").write_text(f"n,slip\n{n},{0.25 if n == 37 else 0}\n{again}")
+    cluster.firth("import", table, str(tmp_path), "--new-files", "--max-bad-rows=1")
+    assert sum(cluster.read(table, 41)["slip"].drop_null().to_pylist()) == 0.25
+
+
+def test_a_mended_file_may_bring_the_first_values(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    nightly = "import", table, str(tmp_path), "--new-files"
+    (tmp_path / "0.csv").write_text("n,slip\n0,\n")
+    cluster.firth(*nightly)
+    (tmp_path / "1.csv").write_text("n,slip\n" + "1,\n" * 200_000 + "oops,\n")
+    assert "Run this again" in cluster.firth(*nightly, check=False).stderr
+    (tmp_path / "1.csv").write_text("n,slip\n1,0.25\n")
+    cluster.firth(*nightly)
+    assert cluster.read(table, 2)["slip"].drop_null().to_pylist() == [0.25]
+
+
+def test_a_string_that_an_earlier_release_made_of_an_empty_field_takes_only_text(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    def load(text: str, *options: str) -> str:
+        (file := tmp_path / f"{len(list(tmp_path.iterdir()))}.csv").write_text(text)
+        done = cluster.firth("import", table, str(file), "--new-files", *options, check=False)
+        return done.stderr if done.returncode else ""
+
+    listed = "--set=firth.untyped-columns=2,3"
+    cluster.firth("table", "create", table, "n long, note string, battery string", listed)
+    assert not load("n,note,battery\n0,ok,\n")
+    assert "--drop battery" in load("n,note,battery\n1,,9.5\n")
+    assert "--drop battery" in load("2,,9.5\n", "--no-header")
+    cluster.firth("table", "alter", table, "--drop=battery")
+    cluster.firth("table", "alter", table, "--add=battery double")
+    assert not load("n,note,battery\n1,,9.5\n")
+    assert cluster.read(table, 2).sort_by("n")["battery"].to_pylist() == [None, 9.5]
 
 
 def test_only_text_that_was_committed_makes_a_column_text(
@@ -115,9 +171,9 @@ def test_a_pipe_stores_no_number_in_a_column_without_a_type(
         command = [FIRTH, "write", table]
         return subprocess.run(command, input=text, env=environment, capture_output=True, text=True)
 
-    first = {"pose": {"x": 1, "y": None}, "robot": "r1", "battery": None, "note": None}
-    (tmp_path / "0.json").write_text(json.dumps(first))
-    cluster.firth("import", table, str(tmp_path), "--key=robot")
+    columns = "robot string, battery string, note string, pose struct<y: string>"
+    listed = "--set=firth.untyped-columns=2,3,5"
+    cluster.firth("table", "create", table, columns, "--key=robot", listed)
     cluster.firth("table", "alter", table, "--rename=battery=charge")
 
     assert "Column 'charge' is a string only" in pipe("robot,battery\nr1,NA\nr1,9.5\n").stderr

@@ -4,6 +4,7 @@ import dev.firth.importworker.text.ReadOptions;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -122,6 +123,8 @@ final class TextOptions {
         skipLines,
         List.copyOf(skipColumns),
         ignoreCase,
-        nanos);
+        nanos,
+        Map.of(),
+        Map.of());
   }
 }

@@ -2,23 +2,21 @@ package dev.firth.importworker;
 
 import static dev.firth.importworker.schema.Widening.NOTHING;
 
+import dev.firth.client.FirthClient;
 import dev.firth.importworker.input.InputFile;
 import dev.firth.importworker.schema.ColumnNames;
-import dev.firth.importworker.schema.Member;
 import dev.firth.importworker.schema.TypeText;
 import dev.firth.importworker.schema.Widening;
 import dev.firth.rowformat.Field;
 import dev.firth.rowformat.Kind;
 import dev.firth.rows.StreamLayout;
 import dev.firth.rows.WriteRules;
-import dev.firth.tables.ImportTables;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -31,45 +29,53 @@ import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a table with {@code firth.unknown-fields=add} the columns that some files have and it
- * lacks, and widens those that Parquet declares wider.
+ * Gives a table the columns that some files have values for and it lacks: its {@link EmptyFields},
+ * and with {@code firth.unknown-fields=add} any. That also widens those that Parquet declares
+ * wider.
  */
 final class AddedColumns {
   private static final int TRIES = 3;
 
+  private final ExistingTable existing;
+  private final EmptyFields empty;
   private final TableChange table;
   private final Field row;
   private final WriteRules rules;
   private final List<String> added = new ArrayList<>();
   private final List<String> widened = new ArrayList<>();
 
-  private AddedColumns(TableChange table) {
-    this.table = table;
-    TableMetadata now = table.metadata();
-    rules = WriteRules.of(now.properties());
-    // A former name still means its column, so it must not make a new one.
-    row = Field.row(now.schema().columns(), PartitionSpec.unpartitioned(), now.schemas());
+  private AddedColumns(FirthClient client, ExistingTable existing) {
+    this.existing = existing;
+    empty = existing.emptyFields();
+    table = new TableChange(client, existing);
+    rules = WriteRules.of(table.metadata().properties());
+    row = existing.row();
   }
 
   /** Tells whether the schema may have changed. It starts over if another change comes between. */
   static boolean addTo(
-      Supplier<TableChange> table, List<InputFile> files, Readers readers, Consumer<String> notes)
+      FirthClient client,
+      ExistingTable table,
+      List<InputFile> files,
+      Readers readers,
+      Consumer<String> notes)
       throws IOException {
     for (int tries = 1; ; tries++) {
-      AddedColumns columns = new AddedColumns(table.get());
-      if (readers.options().noHeader() || !columns.plan(files, readers)) {
+      ExistingTable now = tries == 1 ? table : ExistingTable.load(client, table.name());
+      AddedColumns columns = new AddedColumns(client, now);
+      if (!now.mayGrow() || !columns.plan(files, readers.with(now.tell(readers.options())))) {
         return tries > 1;
       }
       try {
-        columns.table.commit(List.of());
+        columns.table.commit();
         columns.added.forEach(one -> notes.accept("Added the column " + one));
         columns.widened.forEach(one -> notes.accept("Widened the column " + one));
-        return true;
+        return tries > 1 || !columns.added.isEmpty() || !columns.widened.isEmpty();
       } catch (FirthException e) {
         if (e.code() == ErrorCode.CONFLICT && tries < TRIES) {
           continue;
         } else if (columns.added.isEmpty()) {
-          // The values may well fit the narrower types, and any that does not is refused.
+          // The rows may well fit the columns as they are, and any that does not is refused.
           return tries > 1;
         }
         throw columns.refusal(e.code(), e.getMessage());
@@ -79,14 +85,28 @@ final class AddedColumns {
 
   private boolean plan(List<InputFile> files, Readers readers) throws IOException {
     Inference inference = new Inference(readers);
-    Type extra = inference.beyond(row, this::beyond, files);
-    if (Widening.names(extra).isEmpty()) {
-      return false;
+    List<String> columns = EmptyFields.columnsOf(table.schema());
+    List<String> awaited =
+        empty.after().keySet().stream()
+            .map(
+                path ->
+                    columns.stream()
+                        .filter(c -> empty.after().get(path) == null && path.startsWith(c + "."))
+                        .findFirst()
+                        .orElse(path))
+            .toList();
+    boolean others = rules.addsFields() && !readers.options().noHeader();
+    Type extra = inference.beyond(row, this::beyond, awaited, others, files);
+    EmptyFields all = empty.and(extra, columns);
+    if (Widening.filled(extra).equals(NOTHING)) {
+      table.set(EmptyFields.PROPERTY, all.property());
+      return !all.equals(empty);
     }
     Schema typed = inference.finish(extra);
     Type noted = Units.of(typed, files, readers).notedIn(typed).asStruct();
     try {
       table.update(schema -> change(schema, row, noted));
+      table.update(this::keepPlaces);
     } catch (ValidationException | IllegalArgumentException clash) {
       throw refusal(ErrorCode.INVALID, clash.getMessage());
     }
@@ -96,23 +116,30 @@ final class AddedColumns {
           ErrorCode.INVALID,
           "The table would have over %d columns (%s)".formatted(most, WriteRules.MAX_COLUMNS));
     }
-    List<String> untyped =
-        Member.of(extra).stream().filter(Member::isUntyped).map(Member::path).toList();
     if (readers.guessesTypes(files)) {
       table.noteNewColumnsAsInferred();
     }
-    if (!untyped.isEmpty() && table.takesStreams()) {
-      // As a string, it would refuse the senders that later have numbers for it.
-      throw refusal(
-          ErrorCode.INVALID,
-          "'%s' has no value to tell its type, which a table with streams cannot change later"
-              .formatted(untyped.getFirst()));
-    } else if (!untyped.isEmpty()) {
-      String before = table.metadata().property(ImportTables.UNTYPED_PROPERTY, "");
-      String more = UntypedColumns.propertyOf(table.schema(), untyped, List.of());
-      table.set(ImportTables.UNTYPED_PROPERTY, before.isEmpty() ? more : before + "," + more);
-    }
+    EmptyFields left = all.without(table.schema());
+    table.set(EmptyFields.PROPERTY, left.property());
+    // A type is for good, so files that will not load must not choose it.
+    readers.with(left.tell(readers.options(), table.schema())).tryOut(files, table.schema());
     return true;
+  }
+
+  /** A field that was empty gets its column where its rows have it, for files without a header. */
+  private void keepPlaces(UpdateSchema schema) {
+    List<String> columns = EmptyFields.columnsOf(table.schema());
+    String before = null;
+    for (String field : empty.among(EmptyFields.columnsOf(existing.schema()))) {
+      int at = ColumnNames.indexOf(columns, field);
+      if (at >= 0 && empty.has(field)) {
+        var _ =
+            before == null
+                ? schema.moveFirst(columns.get(at))
+                : schema.moveAfter(columns.get(at), before);
+      }
+      before = at < 0 ? before : columns.get(at);
+    }
   }
 
   private Type beyond(Type shown, boolean declared) {
@@ -126,7 +153,9 @@ final class AddedColumns {
       for (NestedField field : struct.fields()) {
         int at = ColumnNames.indexOf(column, field.name());
         Type part = at < 0 ? NOTHING : beyond(column.children[at], field.type(), declared);
-        if (at < 0 && !rules.reserves(column, field.name())) {
+        if (at < 0
+            && !rules.reserves(column, field.name())
+            && (rules.addsFields() || empty.has(column.pathOf(field.name())))) {
           extra.add(field);
         } else if (!part.equals(NOTHING)) {
           extra.add(Widening.field(column.children[at].name, part));
@@ -139,6 +168,7 @@ final class AddedColumns {
     }
     boolean wider =
         declared
+            && rules.addsFields()
             && shown instanceof Type.PrimitiveType type
             && !type.equals(column.type)
             && TypeUtil.isPromotionAllowed(column.type, type)
@@ -149,7 +179,7 @@ final class AddedColumns {
   /** Streamed rows may still be committed under an earlier spec. */
   private boolean partitionsBy(Field column) {
     TableMetadata now = table.metadata();
-    List<PartitionSpec> specs = table.takesStreams() ? now.specs() : List.of(now.spec());
+    List<PartitionSpec> specs = existing.takesStreams() ? now.specs() : List.of(now.spec());
     return specs.stream().anyMatch(spec -> !spec.getFieldsBySourceId(column.id).isEmpty());
   }
 

@@ -2,15 +2,21 @@ package dev.firth.importworker;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.Catalog;
+import dev.firth.client.FirthClient;
 import dev.firth.importworker.schema.Member;
 import dev.firth.importworker.schema.Partitioning;
 import dev.firth.importworker.schema.TypeText;
+import dev.firth.importworker.text.ReadOptions;
+import dev.firth.rowformat.Field;
 import dev.firth.rows.StreamLayout;
 import dev.firth.rows.WriteRules;
 import dev.firth.tables.ImportTables;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -21,17 +27,55 @@ import org.apache.iceberg.types.Types;
 
 /** The table that a job adds to, and whether the job may. */
 record ExistingTable(String name, JsonNode metadata) {
+  static ExistingTable load(FirthClient client, String name) {
+    return new ExistingTable(name, Planner.metadata(client, name));
+  }
+
+  /** Empty if it is not set. */
+  String property(String key) {
+    return metadata.path("properties").path(key).asText();
+  }
+
+  private Stream<Schema> schemas() {
+    return metadata.path("schemas").valueStream().map(SchemaParser::fromJson);
+  }
+
+  Schema schema() {
+    int current = metadata.path("current-schema-id").asInt();
+    return schemas().filter(one -> one.schemaId() == current).findFirst().orElseThrow();
+  }
+
+  /** Its columns, which their former names find too. */
+  Field row() {
+    return Field.row(schema().columns(), PartitionSpec.unpartitioned(), schemas().toList());
+  }
+
+  EmptyFields emptyFields() {
+    return EmptyFields.parse(property(EmptyFields.PROPERTY)).without(schema());
+  }
+
+  /** Adds what readers must know of the table beyond its columns. */
+  ReadOptions tell(ReadOptions options) {
+    Map<Integer, Set<String>> former = new TreeMap<>();
+    row().collectFormerNames(former);
+    return emptyFields()
+        .tell(options, schema())
+        .with("former_names", former)
+        .underNanosProperty(property(WriteRules.NANOS));
+  }
+
   boolean takesStreams() {
     return metadata.path("properties").has(StreamLayout.KEY_PROPERTY)
-        || metadata
-            .path("properties")
-            .path(WriteRules.BUCKETING)
-            .asText()
-            .equals(WriteRules.BY_PRODUCER);
+        || property(WriteRules.BUCKETING).equals(WriteRules.BY_PRODUCER);
   }
 
   boolean addsColumns() {
-    return metadata.path("properties").path(WriteRules.UNKNOWN_FIELDS).asText().equals("add");
+    return property(WriteRules.UNKNOWN_FIELDS).equals("add");
+  }
+
+  /** Whether a job's files may give it more columns. */
+  boolean mayGrow() {
+    return addsColumns() || !emptyFields().after().isEmpty();
   }
 
   /**
@@ -54,7 +98,8 @@ record ExistingTable(String name, JsonNode metadata) {
   }
 
   /** A nightly command describes the table that its first run made, and must go on working. */
-  void requireAsDescribed(Job job, Schema schema) {
+  void requireAsDescribed(Job job) {
+    Schema schema = schema();
     if (job.schema() != null
         && !hasColumnsOf(SchemaParser.fromJson(Catalog.schemaOf(job.schema())), schema)) {
       throw differs("other columns than --schema gives");

@@ -135,11 +135,10 @@ public final class FileWrites {
       trial.read(readers, series);
     } catch (FirthException misfit) {
       // Only now, since a token that can only write may not even load the table.
-      String name = layout.table().name().toString();
-      if (rulesOf(layout.description()).addsFields()
-          && String.valueOf(misfit.getMessage()).contains("no such column")
-          && AddedColumns.addTo(() -> TableChange.of(client, stores, name), files, quiet, notes)) {
-        return new FileWrites(client, name).files(places, writer, folders, stores, given, notes);
+      if (loadTable().orElse(null) instanceof ExistingTable loaded
+          && AddedColumns.addTo(client, loaded, files, quiet, notes)) {
+        return new FileWrites(client, loaded.name())
+            .files(places, writer, folders, stores, given, notes);
       }
       List<String> firstIds = series.stream().map(one -> one.id(0)).toList();
       if (!options.noHeader() || !new EarlierRun(client.api(), layout, firstIds).beganAll()) {
@@ -263,9 +262,27 @@ public final class FileWrites {
         });
   }
 
+  /** Nothing if the token may not. */
+  private Optional<ExistingTable> loadTable() {
+    try {
+      return Optional.of(ExistingTable.load(client, layout.table().name().toString()));
+    } catch (FirthException e) {
+      if (e.code() != ErrorCode.FORBIDDEN) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
   private ReadOptions forTable(ReadOptions given) {
     JsonNode described = layout.description();
-    return given
+    ReadOptions placed =
+        !given.noHeader()
+            ? given
+            : loadTable()
+                .map(loaded -> loaded.tell(given))
+                .orElseGet(() -> given.with("empty_cells", Map.of(-1, "")));
+    return placed
         .with("inferred", described.path("inferred_columns").asBoolean())
         .with("inferred_ids", described.get("inferred_ids"))
         .underNanosProperty(described.path("rules").path(WriteRules.NANOS).asText());

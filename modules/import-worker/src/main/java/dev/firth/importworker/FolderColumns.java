@@ -55,7 +55,7 @@ final class FolderColumns {
   static void requireIn(Field row, List<InputFile> files, Readers readers) {
     for (InputFile file : files) {
       FileColumns columns = readers.columns(file);
-      columns.folders().forEach(folder -> columns.columnOf(row, folder));
+      columns.folders(row).forEach(folder -> columns.columnOf(row, folder));
     }
   }
 

@@ -17,11 +17,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
@@ -36,35 +39,31 @@ record Inference(Readers readers) {
   private static final int SEARCHES_AT_ONCE = 16;
   private static final int FILES_IN_A_BATCH = 1024;
 
-  /**
-   * A new table's columns.
-   *
-   * @param untyped the paths of those that are strings only because no file has a value for them
-   */
-  record Columns(Schema schema, List<String> untyped) {}
-
   private record Shown(InputFile file, Type row, boolean text) {}
 
-  /** It reads a sample of the files, every footer, and the first rows of every text. */
-  Columns of(List<InputFile> files) throws IOException {
+  /**
+   * A new table's row, with any fields that have no value. It reads a sample of the files, every
+   * footer, and the first rows of every text.
+   */
+  Type of(List<InputFile> files) throws IOException {
     List<Shown> shown = shownBy(files, this::sampled);
     requireRelated(shown);
+    boolean anyText = shown.stream().anyMatch(Shown::text);
+    if (anyText) {
+      shown.addAll(search(withEmptyMembers(merged(shown)), files, row -> row));
+    }
     Type row = merged(shown);
-    if (Widening.names(row).isEmpty()) {
+    if (Widening.names(Widening.filled(row)).isEmpty()) {
       throw new FirthException(
           ErrorCode.INVALID,
-          "The inputs show no columns, from %s on. %s"
+          "The inputs show no columns, from %s on. %s For an empty table, give a --schema"
               .formatted(
                   files.getFirst().uri(),
                   files.stream().allMatch(file -> file.size() == 0)
-                      ? "They have no bytes, as after a failed export. For an empty table, give a --schema"
-                      : "Give a --schema"));
+                      ? "They have no bytes, as after a failed export."
+                      : "No field has a value to tell its type."));
     }
-    boolean anyText = shown.stream().anyMatch(Shown::text);
-    if (anyText) {
-      search(Member.of(row).stream().filter(Member::isUntyped).toList(), files, shown);
-    }
-    row = FolderColumns.addTo(merged(shown), files, readers);
+    row = FolderColumns.addTo(row, files, readers);
     for (Types.NestedField column : row.asStructType().fields()) {
       if (anyText && StreamLayout.isPosition(column)) {
         throw new FirthException(
@@ -73,16 +72,22 @@ record Inference(Readers readers) {
                 .formatted(column.name()));
       }
     }
-    return new Columns(
-        finish(row), Member.of(row).stream().filter(Member::isUntyped).map(Member::path).toList());
+    return row;
   }
 
   /**
    * What the files have and a table lacks. A file that shares no column with it adds nothing.
    *
    * @param lacking gives that part of a file's row, and is told whether Parquet declares it
+   * @param awaited the columns that are sought in all rows, whether or not a sample has them
+   * @param others whether to look for any more
    */
-  Type beyond(Field table, BiFunction<Type, Boolean, Type> lacking, List<InputFile> files)
+  Type beyond(
+      Field table,
+      BiFunction<Type, Boolean, Type> lacking,
+      List<String> awaited,
+      boolean others,
+      List<InputFile> files)
       throws IOException {
     Predicate<String> isNew = name -> ColumnNames.indexOf(table, name) < 0;
     Parallel.Mapping<InputFile, Shown> sampler =
@@ -98,55 +103,64 @@ record Inference(Readers readers) {
           }
         };
     List<Shown> extra = new ArrayList<>();
-    for (Shown one : shownBy(files, sampler)) {
+    for (Shown one : others ? shownBy(files, sampler) : List.<Shown>of()) {
       if (!Widening.names(one.row()).stream().allMatch(isNew)) {
         extra.add(new Shown(one.file(), lacking.apply(one.row(), !one.text()), one.text()));
       }
     }
-    List<Shown> later = new ArrayList<>();
-    search(Member.of(merged(extra)).stream().filter(Member::isUntyped).toList(), files, later);
-    later.forEach(one -> extra.add(new Shown(one.file(), lacking.apply(one.row(), false), true)));
+    List<String> sought = new ArrayList<>(withEmptyMembers(merged(extra)));
+    sought.addAll(awaited);
+    extra.addAll(search(sought, files, row -> lacking.apply(row, false)));
     Type inFiles = Widening.merge(merged(extra), Types.StructType.of(), "", true);
     Type inFolders =
         lacking.apply(FolderColumns.addTo(Types.StructType.of(), files, readers), false);
     return Widening.merge(inFiles, inFolders, "", true);
   }
 
-  /** A row that has these members, with the types of their first values in the files. */
-  Type typesOf(List<Member> wanted, List<InputFile> files) throws IOException {
-    List<Shown> shown = new ArrayList<>();
-    search(wanted, files, shown);
-    Type row = merged(shown);
-    return FolderColumns.addTo(row.isStructType() ? row : Types.StructType.of(), files, readers);
+  /** A row that has these columns, with the types of their values anywhere in the files. */
+  Type typesOf(List<String> columns, List<InputFile> files) throws IOException {
+    Type row =
+        Widening.merge(merged(search(columns, files, one -> one)), Types.StructType.of(), "", true);
+    return FolderColumns.addTo(row, files, readers);
   }
 
-  /** The member's type in such a row, unless only nulls have been seen. */
-  static Optional<Type> typeIn(Type row, Member wanted) {
-    return Member.of(row).stream()
-        .filter(one -> ColumnNames.match(one.path(), wanted.path()) && !one.isUntyped())
-        .map(Member::type)
-        .findFirst();
-  }
-
+  /** The columns for those of the row's fields that have values. */
   Schema finish(Type row) {
-    return Widening.finish(row, readers.options().nanos() == ReadOptions.Nanos.LONG);
+    return Widening.finish(
+        Widening.filled(row), readers.options().nanos() == ReadOptions.Nanos.LONG);
   }
 
-  /** Reads whole files until each of the members has shown a value, or none is left. */
-  private void search(List<Member> wanted, List<InputFile> files, List<Shown> shown)
+  private static List<String> withEmptyMembers(Type row) {
+    return Member.of(row).stream().filter(Member::isEmpty).map(Member::column).distinct().toList();
+  }
+
+  /** Reads whole files until the types of the columns are settled, or none is left. */
+  private List<Shown> search(List<String> columns, List<InputFile> files, UnaryOperator<Type> part)
       throws IOException {
-    List<Member> left = new ArrayList<>(wanted);
+    Map<Type, Shown> found = new LinkedHashMap<>();
+    List<String> left = new ArrayList<>(columns);
     for (int from = 0; from < files.size() && !left.isEmpty(); from += SEARCHES_AT_ONCE) {
-      List<String> columns = left.stream().map(Member::column).distinct().toList();
       List<InputFile> some = files.subList(from, Math.min(files.size(), from + SEARCHES_AT_ONCE));
-      Predicate<String> isWanted = name -> ColumnNames.indexOf(columns, name) >= 0;
-      for (Shown one : Parallel.map(some, SEARCHES_AT_ONCE, file -> searched(file, isWanted))) {
-        if (wanted.stream().anyMatch(member -> typeIn(one.row(), member).isPresent())) {
-          shown.add(one);
-          left.removeIf(member -> typeIn(one.row(), member).isPresent());
+      Predicate<String> isLeft =
+          name -> left.stream().anyMatch(one -> ColumnNames.match(one, name));
+      for (Shown one : Parallel.map(some, SEARCHES_AT_ONCE, file -> searched(file, isLeft))) {
+        Type row = part.apply(one.row());
+        if (!Widening.names(row).isEmpty()) {
+          found.putIfAbsent(row, new Shown(one.file(), row, one.text()));
         }
       }
+      List<Member> soFar = Member.of(merged(List.copyOf(found.values())));
+      left.removeIf(column -> isSettled(column, soFar));
     }
+    return List.copyOf(found.values());
+  }
+
+  /** Whole numbers settle nothing, since another file may have fractions. */
+  private static boolean isSettled(String column, List<Member> members) {
+    List<Member> own =
+        members.stream().filter(one -> ColumnNames.match(one.column(), column)).toList();
+    return !own.isEmpty()
+        && own.stream().noneMatch(one -> one.isEmpty() || one.type().equals(Types.LongType.get()));
   }
 
   private Shown sampled(InputFile file) throws IOException {

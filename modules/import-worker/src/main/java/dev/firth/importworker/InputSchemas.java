@@ -31,7 +31,14 @@ final class InputSchemas {
     }
     Schema planned = EarlierSchema.widened(planned(client, status, options, now).orElse(now), now);
     Map<Integer, String> names = planned.idToName();
-    if (now.idToName().entrySet().containsAll(names.entrySet())) {
+    // A column may have been dropped and added again before the import was opened.
+    boolean reused =
+        names.entrySet().stream()
+            .anyMatch(
+                one ->
+                    now.findField(one.getValue()) != null
+                        && now.findField(one.getValue()).fieldId() != one.getKey());
+    if (reused || now.idToName().entrySet().containsAll(names.entrySet())) {
       return List.of(now);
     }
     return options.columns() != null ? List.of(planned) : List.of(planned, now);

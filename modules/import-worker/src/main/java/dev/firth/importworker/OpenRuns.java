@@ -4,6 +4,7 @@ import dev.firth.client.BulkImport;
 import dev.firth.client.FirthClient;
 import dev.firth.client.ImportStatus;
 import dev.firth.importworker.input.InputFile;
+import dev.firth.tables.ImportTables;
 import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Map;
@@ -67,12 +68,28 @@ record OpenRuns(
     Optional<String> obstacle =
         pinned
             .difference(found, Set.copyOf(status.missing()), onlyNew)
-            .or(() -> lacking.map("Input %s is new"::formatted));
+            .or(() -> lacking.map("Input %s is new"::formatted))
+            .or(
+                () ->
+                    pinned.changed(found).stream()
+                        .findFirst()
+                        .filter(_ -> columnsGoByFiles())
+                        .map(
+                            file ->
+                                "Input "
+                                    + file.uri()
+                                    + " has changed, and may need other columns"));
     if (obstacle.isPresent() && !isRunning(status)) {
       abort(earlier, obstacle.get());
       return false;
     }
     return true;
+  }
+
+  private boolean columnsGoByFiles() {
+    return Planner.unlessMissing(() -> ExistingTable.load(client, job.table()))
+        .map(table -> table.mayGrow() || !table.property(ImportTables.UNTYPED_PROPERTY).isEmpty())
+        .orElse(job.schema() == null);
   }
 
   /**

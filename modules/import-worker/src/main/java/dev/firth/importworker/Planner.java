@@ -15,6 +15,8 @@ import dev.firth.importworker.input.Inputs;
 import dev.firth.importworker.input.ObjectStores;
 import dev.firth.importworker.schema.Partitioning;
 import dev.firth.importworker.schema.TypeText;
+import dev.firth.importworker.schema.Widening;
+import dev.firth.importworker.text.FileColumns;
 import dev.firth.importworker.text.ReadOptions;
 import dev.firth.rows.WriteRules;
 import dev.firth.runtime.Json;
@@ -37,7 +39,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
-import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Type;
 
 /**
  * Turns a job into an open import, or finds the one that an earlier run of the job made. A job
@@ -244,35 +246,17 @@ public final class Planner {
       throw new IllegalArgumentException("--parts must be from 1 to " + Parts.MAX_PARTS);
     }
     long bytes = files.stream().mapToLong(InputFile::size).sum();
-    Optional<Schema> existing = unlessMissing(() -> schemaOf(job));
-    JsonNode properties =
-        existing.isPresent()
-            ? metadata(client, job.table()).path("properties")
-            : Json.MAPPER.valueToTree(job.properties());
-    ReadOptions given = job.read().underNanosProperty(properties.path(WriteRules.NANOS).asText());
+    Optional<ExistingTable> table = unlessMissing(() -> ExistingTable.load(client, job.table()));
     Readers readers =
-        new Readers(inputs, given, _ -> {})
-            .settingAside(new BadRows(requireNonNullElse(job.maxBadRows(), 0L)));
-    if (existing.isPresent()) {
-      ExistingTable table = new ExistingTable(job.table(), metadata(client, job.table()));
-      if (job.load().mode() == Load.Mode.PLAIN) {
-        table.requireNoEarlierImport();
-        new LoadedInputs(client, job.table(), files).requireAllNew();
-      }
-      table.requireAsDescribed(job, existing.get());
-      if (properties.has(ImportTables.UNTYPED_PROPERTY)
-          && UntypedColumns.settle(new TableChange(client, stores, table), files, readers, notes)) {
-        existing = Optional.of(schemaOf(job));
-      }
-      if (table.addsColumns()
-          && AddedColumns.addTo(
-              () -> TableChange.of(client, stores, job.table()), files, readers, notes)) {
-        existing = Optional.of(schemaOf(job));
-      }
-    }
-    Target target = target(job, existing, files, count, readers);
+        plainReaders(job).settingAside(new BadRows(requireNonNullElse(job.maxBadRows(), 0L)));
+    SplitFrames.requireIndexInColumns(files, readers);
+    Target target =
+        table.isPresent()
+            ? into(table.get(), job, files, count, readers)
+            : creating(job, files, count, readers);
     readers.unusedSkips().forEach(notes);
-    ReadOptions read = given.underInferredProperty(target.inferred());
+    ReadOptions read = target.read();
+    Optional<Schema> existing = target.existing();
     JobOptions options =
         new JobOptions(
             JobOptions.FORMAT,
@@ -313,29 +297,43 @@ public final class Planner {
   }
 
   /**
-   * With the value of {@link ImportTables#INFERRED_PROPERTY} that the job's rows are read under.
+   * With the options that the job's rows are read under, and the columns of a table that exists.
    */
-  private record Target(ImportPlan plan, Units units, String inferred) {}
+  private record Target(
+      ImportPlan plan, Units units, ReadOptions read, Optional<Schema> existing) {}
 
-  private Target target(
-      Job job, Optional<Schema> existing, List<InputFile> files, int parts, Readers readers)
+  private Target into(ExistingTable found, Job job, List<InputFile> files, int parts, Readers plain)
       throws IOException {
-    SplitFrames.requireIndexInColumns(files, readers);
-    if (existing.isPresent()) {
-      ExistingTable table = new ExistingTable(job.table(), metadata(client, job.table()));
-      readers.tryOut(files, existing.get());
-      ImportPlan into = ImportPlan.into(job.table(), parts);
-      return new Target(
-          job.load().state(into, table.takesStreams()),
-          Units.of(existing.get(), files, readers),
-          table.metadata().path("properties").path(ImportTables.INFERRED_PROPERTY).asText());
+    if (job.load().mode() == Load.Mode.PLAIN) {
+      found.requireNoEarlierImport();
+      new LoadedInputs(client, job.table(), files).requireAllNew();
     }
-    Inference.Columns columns =
+    found.requireAsDescribed(job);
+    UntypedColumns.requireOnlyText(found, files, plain.with(found.tell(job.read())));
+    AddedColumns.addTo(client, found, files, plain, notes);
+    ExistingTable table = ExistingTable.load(client, job.table());
+    Readers readers = plain.with(table.tell(job.read()));
+    readers.tryOut(files, table.schema());
+    return new Target(
+        job.load().state(ImportPlan.into(job.table(), parts), table.takesStreams()),
+        Units.of(table.schema(), files, readers),
+        readers.options().underInferredProperty(table.property(ImportTables.INFERRED_PROPERTY)),
+        Optional.of(table.schema()));
+  }
+
+  private Target creating(Job job, List<InputFile> files, int parts, Readers plain)
+      throws IOException {
+    ReadOptions given =
+        job.read().underNanosProperty(job.properties().getOrDefault(WriteRules.NANOS, ""));
+    Inference inference = new Inference(plain.with(given));
+    Type row = job.schema() == null ? inference.of(files) : Widening.NOTHING;
+    Schema schema =
         job.schema() == null
-            ? new Inference(readers).of(files)
-            : new Inference.Columns(
-                SchemaParser.fromJson(Catalog.schemaOf(job.schema())), List.of());
-    Schema schema = columns.schema();
+            ? inference.finish(row)
+            : SchemaParser.fromJson(Catalog.schemaOf(job.schema()));
+    EmptyFields empty = EmptyFields.parse("").and(row, List.of());
+    empty.after().keySet().forEach(path -> notes.accept(FileColumns.noteOnEmpty(path)));
+    Readers readers = plain.with(empty.tell(given, schema));
     PartitionSpec spec = Partitioning.parse(schema, job.partitionBy());
     if (job.load().mode() == Load.Mode.REPLACE_PARTITIONS && spec.isUnpartitioned()) {
       throw new IllegalArgumentException(
@@ -348,12 +346,8 @@ public final class Planner {
     if (inferred) {
       properties.putIfAbsent(ImportTables.INFERRED_PROPERTY, "true");
     }
-    if (!columns.untyped().isEmpty()) {
-      // These are the IDs that Iceberg gives a new table's fields.
-      Schema numbered = TypeUtil.assignIncreasingFreshIds(schema);
-      properties.put(
-          ImportTables.UNTYPED_PROPERTY,
-          UntypedColumns.propertyOf(numbered, columns.untyped(), List.of()));
+    if (!empty.after().isEmpty()) {
+      properties.put(EmptyFields.PROPERTY, empty.property());
     }
     if (job.schema() == null) {
       notes.accept("Columns: " + TypeText.fields(schema.asStruct()));
@@ -363,11 +357,8 @@ public final class Planner {
             .withPartitionSpec(PartitionSpecParser.toJson(spec))
             .withProperties(properties),
         units,
-        String.valueOf(inferred));
-  }
-
-  private Schema schemaOf(Job job) {
-    return SchemaParser.fromJson(client.catalog().schema(job.table()));
+        readers.options().underInferredProperty(String.valueOf(inferred)),
+        Optional.empty());
   }
 
   static JsonNode metadata(FirthClient client, String table) {

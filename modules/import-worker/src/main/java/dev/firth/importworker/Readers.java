@@ -55,6 +55,10 @@ record Readers(
     return new Readers(inputs, options, spellings, rows, notes, screen);
   }
 
+  Readers with(ReadOptions other) {
+    return new Readers(inputs, other, spellings, badRows, notes, Lossless.screen(other, notes));
+  }
+
   /** Refuses a file whose links give a column other values than its own path does. */
   FileColumns columns(InputFile file) {
     FileColumns columns = new FileColumns(file.uri(), options, spellings);
@@ -85,6 +89,7 @@ record Readers(
     FileColumns columns = columns(range.file());
     new TextFile(inputs, range.file(), columns)
         .read(range, screened(feed, columns), badRows, notes);
+    columns.notes().forEach(notes);
   }
 
   void readParquet(ParquetSlice slice, RowFeed feed) throws IOException {

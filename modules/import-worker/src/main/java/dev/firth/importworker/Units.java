@@ -10,6 +10,7 @@ import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.Schema;
@@ -29,6 +30,15 @@ record Units(Map<String, String> byColumn) {
    */
   static Units of(Schema table, List<InputFile> files, Readers readers) throws IOException {
     Units units = commentsOf(table);
+    for (NestedField column : table.columns()) {
+      if (units.byColumn.get(column.name()) instanceof String unit) {
+        readers
+            .options()
+            .formerNames()
+            .getOrDefault(column.fieldId(), Set.of())
+            .forEach(name -> units.byColumn.put(name, unit));
+      }
+    }
     List<ParquetSlice> sample = readers.sampleOfParquet(files);
     sample.forEach(file -> units.learn(file, name -> name));
     List<List<String>> typed = sample.stream().map(ParquetSlice::typedColumns).toList();

@@ -14,10 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.types.Type;
 
-/**
- * Watches what streaming writes put into {@link UntypedColumns}. They cannot change a column's
- * type, so they must not store numbers or times there as text.
- */
+/** Watches what streaming writes put into {@link UntypedColumns}. */
 final class UntypedValues {
   /** The IDs of the columns in which no text has been seen. */
   private final Set<Integer> watched;
@@ -40,8 +37,7 @@ final class UntypedValues {
     firstValues.forEach(
         (field, value) -> {
           if (watched.contains(field.id)) {
-            throw UntypedColumns.refusal(
-                field.path, "values such as " + value, "a streaming write cannot change its type");
+            throw UntypedColumns.refusal(field.path, "values such as " + value);
           }
         });
   }

@@ -47,8 +47,7 @@ class FolderValuesTest {
     Files.createSymbolicLink(top.resolve("day=4"), day);
     List<InputFile> files = inputs.find(List.of(top.toString()));
 
-    assertThatThrownBy(
-            () -> new Inference(new Readers(inputs, ReadOptions.NONE, _ -> {})).of(files).schema())
+    assertThatThrownBy(() -> Sample.schemaOf(files, new Readers(inputs, ReadOptions.NONE, _ -> {})))
         .hasMessageContainingAll("day=3", "day=4");
   }
 

@@ -41,7 +41,9 @@ class InferenceTest {
           '# today/# by tool, v2, 64-bit/id,name/1,a' | id long, name string
           '#,name/1,a' | `#` long, name string
           [id],[name]/1,a | `[id]` long, `[name]` string
-          {"id": 9007199254740993, "e": {}} | id long, e map<string, string>
+          {"id": 9007199254740993, "e": {}} | id long
+          {"id": 1, "a": [], "b": [null, {}], "c": {"d": null, "e": 1}, "f": "NA"} | id long, c struct<e: long>
+          id,a,b,c,d/1,,NA,\\N,"" | id long
           """)
   void columns(String content, String columns) throws IOException {
     Sample sample = sample(content, ReadOptions.NONE.forInferredColumns());

@@ -94,9 +94,7 @@ class LookalikesTest {
             Files.write(folder.resolve("a"), first).toString(),
             Files.write(folder.resolve("b"), second).toString());
     return TypeText.fields(
-        new Inference(new Readers(inputs, ReadOptions.NONE, _ -> {}))
-            .of(inputs.find(files))
-            .schema()
+        Sample.schemaOf(inputs.find(files), new Readers(inputs, ReadOptions.NONE, _ -> {}))
             .asStruct());
   }
 

@@ -60,7 +60,12 @@ final class Sample {
   }
 
   Schema schema() throws IOException {
-    return new Inference(readers).of(List.of(file)).schema();
+    return schemaOf(List.of(file), readers);
+  }
+
+  static Schema schemaOf(List<InputFile> files, Readers readers) throws IOException {
+    Inference inference = new Inference(readers);
+    return inference.finish(inference.of(files));
   }
 
   byte[] rows(String columns) throws IOException {

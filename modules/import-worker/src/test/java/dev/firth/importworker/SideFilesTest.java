@@ -115,11 +115,11 @@ class SideFilesTest {
     Readers readers = new Readers(inputs, ReadOptions.NONE, _ -> {});
     write("a.csv", "n,km\n1,2\n3,4\n5,6\n");
     write("camera.json", "{\"fps\": 30}");
-    assertThatThrownBy(() -> new Inference(readers).of(found()).schema())
+    assertThatThrownBy(() -> Sample.schemaOf(found(), readers))
         .hasMessageContaining("camera.json has no");
 
     write("z.csv", "km,fps\n1,2\n");
-    assertThat(new Inference(readers).of(found()).schema().columns()).hasSize(3);
+    assertThat(Sample.schemaOf(found(), readers).columns()).hasSize(3);
   }
 
   private List<InputFile> found() throws IOException {

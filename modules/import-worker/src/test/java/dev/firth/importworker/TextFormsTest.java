@@ -117,7 +117,7 @@ class TextFormsTest {
         refusal("city,km\na,1\nb,2,3\nc,4\n", "line 3: cell 3 has a value, but no column name"),
         refusal("city,km\na,1\nb,2,3,4,5,6\nc,4\n", "line 3: cell 3 has a value"),
         refusal("city,km\na,1\n\"b,2\nc,3\n", "line 3: malformed CSV"),
-        refusal("city,miles\na,1\n", "line 1, column 'miles': the table has no such column"),
+        refusal("city,miles\na,1\n", "line 2, column 'miles': the table has no such column"),
         refusal("city,CITY\na,b\n", "line 1, column 'CITY': it is named twice"),
         refusal("{\"km\": 1}\n\n{\"km\": [2]}\n", "line 3, column 'km': expected double"),
         refusal("{\"km\": 1}\n{\"km\": 2\n{\"km\": 3}\n", "line 2: malformed JSON"),
@@ -210,7 +210,7 @@ class TextFormsTest {
                 """)
                 .inferred())
         .isEqualTo(
-            "zip string, big string, n long, x double, at timestamp, utc timestamptz, none string,"
+            "zip string, big string, n long, x double, at timestamp, utc timestamptz,"
                 + " mixed string, `odd name` string");
     assertThat(
             text("{\"a\": [], \"p\": {\"x\": 1}}\n{\"a\": [1], \"p\": {\"x\": 0.5, \"y\": \"1\"}}")

@@ -10,6 +10,7 @@ public final class BadValue extends RuntimeException {
 
   private final String column;
   private final String advice;
+  private boolean unknownColumn;
 
   public BadValue(Field field, String problem) {
     this(field.path, problem);
@@ -27,7 +28,9 @@ public final class BadValue extends RuntimeException {
 
   /** The same, with a sentence for a write's sender on what would make the table take the value. */
   public BadValue advising(String sentence) {
-    return new BadValue(column, getMessage(), sentence);
+    BadValue same = new BadValue(column, getMessage(), sentence);
+    same.unknownColumn = unknownColumn;
+    return same;
   }
 
   public String advice() {
@@ -46,10 +49,17 @@ public final class BadValue extends RuntimeException {
 
   /** For a name that the struct has no field of. */
   public static BadValue unknownColumn(Field struct, String name) {
-    return new BadValue(
-        struct.pathOf(shorten(name)),
-        "the table has no such column to write to",
-        "A table with firth.unknown-fields=add or rescue takes such fields");
+    BadValue bad =
+        new BadValue(
+            struct.pathOf(shorten(name)),
+            "the table has no such column to write to",
+            "A table with firth.unknown-fields=add or rescue takes such fields");
+    bad.unknownColumn = true;
+    return bad;
+  }
+
+  public boolean isUnknownColumn() {
+    return unknownColumn;
   }
 
   public static BadValue doesNotFit(Field field, Object value) {

@@ -39,7 +39,7 @@ public interface ImportTables {
    */
   String INFERRED_PROPERTY = "firth.inferred-columns";
 
-  /** Lists the field IDs of the columns that are strings only because they were empty. */
+  /** Lists the field IDs of the columns that release 0.6.0 made strings because they were empty. */
   String UNTYPED_PROPERTY = "firth.untyped-columns";
 
   /** An ID with a question mark is left out, since an import has brought text for that column. */

@@ -17,6 +17,7 @@ import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.conf.PlainParquetConfiguration;
@@ -88,7 +89,7 @@ public final class ParquetRows {
         }
       }
     } catch (BadValue bad) {
-      FirthException refusal = FileColumns.advised(bad.in(slice.file().uri() + ", row " + number));
+      FirthException refusal = FileColumns.refusal(bad, slice.file().uri() + ", row " + number);
       throw badRows == null
           ? refusal
           : new FirthException(refusal.code(), refusal.getMessage() + badRows.advice());
@@ -122,11 +123,20 @@ public final class ParquetRows {
       if (at >= 0) {
         out.writeFieldName(struct.children[at].name);
         field(struct.children[at], group, i, out);
-      } else if (group.getFieldRepetitionCount(i) > 0) {
+      } else if (hasValue(group, i)) {
         throw BadValue.unknownColumn(struct, name);
       }
     }
     out.writeEndObject();
+  }
+
+  private static boolean hasValue(Group parent, int field) {
+    return IntStream.range(0, parent.getFieldRepetitionCount(field))
+        .anyMatch(
+            n ->
+                parent.getType().getType(field).isPrimitive()
+                    || IntStream.range(0, parent.getGroup(field, n).getType().getFieldCount())
+                        .anyMatch(inner -> hasValue(parent.getGroup(field, n), inner)));
   }
 
   private static void field(Field target, Group parent, int field, JsonGenerator out)

@@ -145,7 +145,15 @@ public final class ParquetSlice {
 
   /** The file's footer, with only these row groups, and without the columns that are left out. */
   FileMetaData footerFor(Field row) {
-    return Projection.without(footer, e -> columns.skips(e.getName()) || isRowNumbers(e, row));
+    return Projection.without(
+        footer, e -> columns.skips(e.getName()) || isRowNumbers(e, row) || isEmpty(e, row));
+  }
+
+  /** Whether it has Arrow's type for nothing but nulls, and no column in the table. */
+  private boolean isEmpty(SchemaElement column, Field row) {
+    return column.isSetLogicalType()
+        && column.getLogicalType().isSetUNKNOWN()
+        && columns.indexOf(row, column.getName()) < 0;
   }
 
   private boolean isRowNumbers(SchemaElement column, Field row) {

@@ -11,7 +11,7 @@ import org.apache.iceberg.types.Types.NestedField;
  * @param path as Iceberg spells it, such as {@code pose.x} or {@code tags.element}
  */
 public record Member(String column, String path, NestedField field) {
-  /** All those of a row, each before the ones within it. */
+  /** All those of a row, each before the ones within it, except within an empty one. */
   public static List<Member> of(Type row) {
     return fields(row).flatMap(top -> new Member(top.name(), top.name(), top).andInner()).toList();
   }
@@ -20,15 +20,18 @@ public record Member(String column, String path, NestedField field) {
     return field.type();
   }
 
-  /** Whether only nulls have been seen in it. */
-  public boolean isUntyped() {
-    return type().equals(Widening.NOTHING);
+  /** Whether no value has been seen in it. */
+  public boolean isEmpty() {
+    return Widening.filled(type()).equals(Widening.NOTHING);
   }
 
   private Stream<Member> andInner() {
-    return Stream.concat(
-        Stream.of(this),
-        fields(type()).flatMap(one -> new Member(column, path + "." + one.name(), one).andInner()));
+    return isEmpty()
+        ? Stream.of(this)
+        : Stream.concat(
+            Stream.of(this),
+            fields(type())
+                .flatMap(one -> new Member(column, path + "." + one.name(), one).andInner()));
   }
 
   private static Stream<NestedField> fields(Type type) {

@@ -23,6 +23,7 @@ public final class NameSpellings {
   private final Map<String, String> inexact = new ConcurrentHashMap<>();
 
   private final Set<String> skipped = ConcurrentHashMap.newKeySet();
+  private final Set<String> empty = ConcurrentHashMap.newKeySet();
 
   private NameSpellings(Map<String, String> known, boolean learning) {
     this.spellings = new ConcurrentHashMap<>(known);
@@ -47,6 +48,11 @@ public final class NameSpellings {
   /** Notes that these names of --skip-column have matched a column. */
   public void noteSkipped(List<String> names) {
     skipped.addAll(names);
+  }
+
+  /** Notes a field that was left out for having no value, and tells whether that is news. */
+  public boolean noteEmpty(String path) {
+    return empty.add(path);
   }
 
   public boolean hasSkipped(String name) {

@@ -146,7 +146,23 @@ public final class Widening {
         && (!from.parquet() || a.typeId() == TypeID.STRING || b.typeId() == TypeID.STRING);
   }
 
-  /** A schema with IDs, in which what was always null is a string. */
+  /** The type without what has shown no value: nulls, and lists and structs of only such. */
+  public static Type filled(Type type) {
+    if (type instanceof Types.StructType struct) {
+      List<NestedField> fields =
+          struct.fields().stream()
+              .map(one -> field(one.name(), filled(one.type())))
+              .filter(one -> !one.type().equals(NOTHING))
+              .toList();
+      return fields.isEmpty() ? NOTHING : Types.StructType.of(fields);
+    } else if (type instanceof Types.ListType list) {
+      Type element = filled(list.elementType());
+      return element.equals(NOTHING) ? NOTHING : list(element);
+    }
+    return type;
+  }
+
+  /** A schema with IDs, for a {@link #filled} row. A map's values that are all null are strings. */
   public static Schema finish(Type row, boolean nanosAsLongs) {
     try {
       return new Schema(new Finishing(nanosAsLongs).type(row).asStructType().fields());
@@ -170,14 +186,14 @@ public final class Widening {
 
     Type type(Type type) {
       return switch (type) {
-        case Types.StructType struct when !struct.fields().isEmpty() -> {
+        case Types.StructType struct -> {
           requireDistinctInAnyCase(names(struct));
           yield Types.StructType.of(
               struct.fields().stream()
                   .map(f -> NestedField.optional(nextId(), f.name(), type(f.type())))
                   .toList());
         }
-        case Types.StructType _ -> type(map(Types.StringType.get(), NOTHING));
+
         case Types.ListType list -> Types.ListType.ofOptional(nextId(), type(list.elementType()));
         case Types.MapType map ->
             Types.MapType.ofOptional(

@@ -43,9 +43,9 @@ final class BadLine extends RuntimeException {
   }
 
   FirthException in(String file, long linesBefore) {
-    FirthException refusal = problem.in(file + ", line " + (linesBefore + line));
+    FirthException refusal = FileColumns.refusal(problem, file + ", line " + (linesBefore + line));
     return RowChecker.NOT_UTF8.equals(problem.getMessage())
         ? new FirthException(refusal.code(), refusal.getMessage() + ENCODING_HINT)
-        : FileColumns.advised(refusal);
+        : refusal;
   }
 }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -109,9 +110,12 @@ final class CsvDialect implements Dialect {
   }
 
   /** A row that is torn or damaged is refused when it is read, and says nothing about types. */
+  private boolean isSound(CsvRecord row) {
+    return row.getFieldCount() >= (header == null ? width : header.width()) && !hasHole(row);
+  }
+
   private List<CsvRecord> soundRows() {
-    int needed = header == null ? width : header.width();
-    return sampledRows().filter(row -> row.getFieldCount() >= needed && !hasHole(row)).toList();
+    return sampledRows().filter(this::isSound).toList();
   }
 
   @Override
@@ -139,8 +143,10 @@ final class CsvDialect implements Dialect {
     List<String> names = names();
     int[] cells =
         IntStream.range(0, names.size()).filter(i -> columns.test(names.get(i))).toArray();
+    if (cells.length == 0) {
+      return Types.StructType.of();
+    }
     int[] values = new int[names.size()];
-    int needed = header == null ? width : header.width();
     int unfilled = cells.length;
     List<CsvRecord> rows = new ArrayList<>();
     CsvInference found = new CsvInference(rows, options, syntax.delimiter());
@@ -149,7 +155,9 @@ final class CsvDialect implements Dialect {
       while (unfilled > 0 && records.hasNext()) {
         CsvRecord row = records.next();
         boolean useful = false;
-        if (row.getStartingLineNumber() > lastHeaderLine && row.getFieldCount() >= needed) {
+        if (row.getStartingLineNumber() > lastHeaderLine
+            && isSound(row)
+            && (header == null || !header.isRepeatedBy(row))) {
           for (int cell : cells) {
             if (values[cell] < ENOUGH_VALUES && found.hasValue(row, cell)) {
               useful = true;
@@ -157,7 +165,7 @@ final class CsvDialect implements Dialect {
             }
           }
         }
-        if (useful && !hasHole(row)) {
+        if (useful) {
           rows.add(row);
         }
       }
@@ -171,9 +179,15 @@ final class CsvDialect implements Dialect {
 
   /** A cell without a name is called by its number. */
   private List<String> names() {
-    return IntStream.range(0, header == null ? width : header.names().size())
-        .mapToObj(
-            i -> isNameless(i) || header == null ? CsvHeader.numbered(i) : header.names().get(i))
+    if (header == null) {
+      Map<Integer, String> empty = CsvLayout.emptyCells(width, file);
+      return IntStream.range(0, width)
+          .mapToObj(i -> empty.getOrDefault(i, CsvHeader.numbered(i)))
+          .toList();
+    }
+    List<String> given = header.names();
+    return IntStream.range(0, given.size())
+        .mapToObj(i -> given.get(i).isEmpty() ? CsvHeader.numbered(i) : given.get(i))
         .toList();
   }
 
@@ -353,6 +367,7 @@ final class CsvDialect implements Dialect {
         if (!feed.renew()) {
           // An option would mend all such rows, and a node would store the cells that are left out.
           if (!feed.rescuesRows()
+              || bad.isUnknownColumn()
               || Spelling.asksForOption(bad)
               || !options.skipColumns().isEmpty()) {
             throw new BadLine(record.line(), bad);

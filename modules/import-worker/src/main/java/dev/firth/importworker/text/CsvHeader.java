@@ -1,7 +1,6 @@
 package dev.firth.importworker.text;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
-import dev.firth.importworker.schema.ColumnNames;
 import dev.firth.importworker.schema.Widening;
 import dev.firth.rowformat.BadValue;
 import dev.firth.rowformat.Field;
@@ -116,10 +115,8 @@ record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
       if (file.skips(name.isEmpty() ? numbered(i) : name)) {
         continue;
       }
-      int at = name.isEmpty() ? row.indexOf(numbered(i)) : ColumnNames.indexOf(row, name);
-      if (at < 0 && !name.isEmpty()) {
-        throw new BadLine(line(), BadValue.unknownColumn(row, name));
-      } else if (at >= 0 && Arrays.asList(columns).contains(row.children[at])) {
+      int at = name.isEmpty() ? row.indexOf(numbered(i)) : file.find(row, name);
+      if (at >= 0 && Arrays.asList(columns).contains(row.children[at])) {
         throw twice(name.isEmpty() ? numbered(i) : name);
       }
       columns[i] = at < 0 ? null : row.children[name.isEmpty() ? at : file.indexOf(row, name)];
@@ -150,10 +147,19 @@ record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
       throw doubt(titles.getLast(), "this could be a title, or a header with nameless columns");
     }
     for (CsvRecord row : rows) {
-      if (names.size() > 1 && row.getFields().equals(record.getFields())) {
+      if (isRepeatedBy(row)) {
         throw new BadLine(row.getStartingLineNumber(), REPEATED);
       }
     }
+  }
+
+  /** Where files were joined, a byte-order mark may hide the first cell's quotes. */
+  boolean isRepeatedBy(CsvRecord row) {
+    return record.getFieldCount() > 1
+        && (row.getField(0).startsWith("\uFEFF") || row.getField(0).equals(record.getField(0)))
+        && row.getFields()
+            .subList(1, row.getFieldCount())
+            .equals(record.getFields().subList(1, record.getFieldCount()));
   }
 
   /** pandas names an array's columns 0, 1, 2 and so on. Above only fractions, those are no row. */

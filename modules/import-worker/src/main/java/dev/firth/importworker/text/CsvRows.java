@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   private final ReadOptions options;
   private final @Nullable Field[] columns;
   private final BitSet skipped;
+  private final Map<Integer, String> unknown;
 
   /** For each of the table's columns, the value that a folder's name gives it, or null. */
   private final @Nullable Bytes[] constants;
@@ -103,6 +105,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     this.options = options;
     this.columns = layout.columns();
     this.skipped = layout.skipped();
+    this.unknown = layout.unknown();
     this.constants = new Bytes[row.children.length];
     layout.constants().forEach((column, constant) -> constants[column] = constant.encoded());
     this.spelling = spelling;
@@ -120,7 +123,10 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     this.lacksRequiredColumn =
         IntStream.range(0, cellOf.length)
             .anyMatch(i -> cellOf[i] < 0 && constants[i] == null && row.children[i].required);
-    this.width = Math.max(skipped.length(), Arrays.stream(used).max().orElse(-1) + 1);
+    this.width =
+        IntStream.concat(Arrays.stream(used), unknown.keySet().stream().mapToInt(i -> i))
+            .map(cell -> cell + 1)
+            .reduce(skipped.length(), Math::max);
     this.mayLackQuoting = syntax.mayLackQuoting();
     this.joinedLines = new JoinedLines(syntax.delimiter(), width);
     this.parser = new RowParser(row, values);
@@ -226,8 +232,10 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
         feed.add(this);
       }
     } catch (BadValue bad) {
-      // Joined lines may be many good rows.
-      if (rejected == null || JoinedLines.REFUSAL.equals(bad.getMessage())) {
+      // Joined lines may be many good rows, and a column that is missing is so for the whole file.
+      if (rejected == null
+          || bad.isUnknownColumn()
+          || JoinedLines.REFUSAL.equals(bad.getMessage())) {
         throw new BadLine(line, bad);
       } else if (joinedLines.mayHoldLaterRows(cells)) {
         throw new BadLine(line, JoinedLines.TORN + ": " + bad.getMessage());
@@ -256,6 +264,8 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
       throw new BadValue(row, CsvHeader.REPEATED);
     } else if (startsWithMark) {
       throw new BadValue(row, "it starts with a byte-order mark, as where files were joined");
+    } else if (unknown.containsKey(strayCell)) {
+      throw BadValue.unknownColumn(row, unknown.get(strayCell));
     } else if (strayCell >= 0) {
       throw new BadValue(
           row,
@@ -339,7 +349,14 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     if ((blank || field == null)
         && (!isSpace(text, from, to) || (quoted && width == 1 && field != null))) {
       blank = false;
-      strayCell = field != null || strayCell >= 0 || skipped.get(cell) ? strayCell : cell;
+      if (field == null
+          && strayCell < 0
+          && !skipped.get(cell)
+          && !(unknown.containsKey(cell)
+              && (isNullText(text, from, to)
+                  || Spelling.isNull(new String(text, from, to - from))))) {
+        strayCell = cell;
+      }
     }
     if (field == null) {
       return;
@@ -348,12 +365,15 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     hasQuotedCell |= quoted && (from < to || nullText == null || nullText.length > 0);
     int start = padded && !quoted && cell > 0 && from < to && text[from] == ' ' ? from + 1 : from;
     // An empty cell is a null, unless it is a string in quotes.
-    if ((start == to && !(quoted && field.kind == Kind.STRING))
-        || (nullText != null && Arrays.equals(text, start, to, nullText, 0, nullText.length))) {
+    if ((start == to && !(quoted && field.kind == Kind.STRING)) || isNullText(text, start, to)) {
       addNull(cell, field);
     } else {
       addValue(cell, field, text, start, to);
     }
+  }
+
+  private boolean isNullText(char[] text, int from, int to) {
+    return nullText != null && Arrays.equals(text, from, to, nullText, 0, nullText.length);
   }
 
   private void addNull(int cell, Field field) {

@@ -24,9 +24,11 @@ import java.time.format.DateTimeFormatter;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
@@ -54,6 +56,7 @@ public final class FileColumns implements RowFeed.RowCheck {
   private final NameSpellings spellings;
   private final IdentityHashMap<Field, Map<String, Integer>> found = new IdentityHashMap<>();
   private final Map<String, Boolean> skipped = new HashMap<>();
+  private final Set<String> empty = new LinkedHashSet<>();
   private final Map<Folder, String> periods = new HashMap<>();
 
   /** By position, the columns that both the file and a folder have. */
@@ -105,15 +108,48 @@ public final class FileColumns implements RowFeed.RowCheck {
     Map<String, Integer> known = found.computeIfAbsent(struct, _ -> new HashMap<>());
     Integer at = known.get(name);
     if (at == null) {
-      at = ColumnNames.indexOf(struct, name);
+      at = find(struct, name);
       if (at < 0) {
         return at;
-      } else if (!options.ignoreCase()) {
+      } else if (!options.ignoreCase() && ColumnNames.indexOf(struct, name) >= 0) {
         spellings.require(struct, at, name.strip(), uri);
       }
       known.put(name, at);
     }
     return at;
+  }
+
+  /** As {@link #indexOf}, without holding the inputs to this spelling. */
+  int find(Field struct, String name) {
+    int at = ColumnNames.indexOf(struct, name);
+    for (int i = 0; at < 0 && i < struct.children.length; i++) {
+      at =
+          options.formerNames().getOrDefault(struct.children[i].id, Set.of()).contains(name)
+              ? i
+              : -1;
+    }
+    return at;
+  }
+
+  /** A field that has no column is left out while it has no value. */
+  void leaveOutEmpty(String path) {
+    empty.add(path);
+  }
+
+  public List<String> notes() {
+    return empty.stream().filter(spellings::noteEmpty).map(FileColumns::noteOnEmpty).toList();
+  }
+
+  public static String noteOnEmpty(String path) {
+    return "Field '%s' is left out while it has only nulls, empty values or marks such as NA. To have its column now, give a --schema or alter the table"
+        .formatted(path);
+  }
+
+  /** The folders that give a table's rows a value, or a null in a column that it has. */
+  public List<Folder> folders(Field row) {
+    return folders().stream()
+        .filter(one -> !requireNonNullElse(one.value(), "").isEmpty() || find(row, one.name()) >= 0)
+        .toList();
   }
 
   /** The folders above the file that name a column, outermost first. */
@@ -135,7 +171,7 @@ public final class FileColumns implements RowFeed.RowCheck {
 
   /** The position of a folder's column in the table. */
   public int columnOf(Field row, Folder folder) {
-    int at = ColumnNames.indexOf(row, folder.name());
+    int at = find(row, folder.name());
     if (at < 0) {
       throw refusal(folder, "the table has no such column");
     }
@@ -148,7 +184,7 @@ public final class FileColumns implements RowFeed.RowCheck {
    */
   public Map<Integer, Constant> constants(Field row, IntPredicate inFile) {
     Map<Integer, Constant> constants = new TreeMap<>();
-    for (Folder folder : folders()) {
+    for (Folder folder : folders(row)) {
       int at = columnOf(row, folder);
       String text = folder.value();
       Field field = row.children[at];
@@ -232,13 +268,13 @@ public final class FileColumns implements RowFeed.RowCheck {
     return text != null && isPeriod(column, text) ? text.replaceAll("\\D", "") : "";
   }
 
-  /** Adds the way out to the refusal of a column that the table lacks. */
-  public static FirthException advised(FirthException refusal) {
-    String message = String.valueOf(refusal.getMessage());
-    return message.endsWith("no such column to write to")
+  /** The refusal of a value at a place, with the way out if the table lacks its column. */
+  public static FirthException refusal(BadValue bad, String place) {
+    FirthException refusal = bad.in(place);
+    return bad.isUnknownColumn()
         ? new FirthException(
             refusal.code(),
-            message
+            refusal.getMessage()
                 + ". Add it, or give --skip-column. With firth.unknown-fields=add, a new job adds the columns in its files' first rows, but a pipe of CSV adds none")
         : refusal;
   }

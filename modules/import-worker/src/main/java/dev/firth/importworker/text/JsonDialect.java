@@ -165,11 +165,15 @@ final class JsonDialect implements Dialect {
             && spelling.mark() == ReadOptions.DecimalMark.POINT;
     RejectedLines rejected = body.rejected();
     if (rejected != null) {
-      readApart(body, feed, mayStand, respeller(spelling), rejected::add);
+      readApart(body, feed, mayStand, respeller(spelling, feed), rejected::add);
       return;
     } else if (passesMisfits(feed)) {
       readApart(
-          body, feed, false, respeller(spelling), (_, row) -> feed.addMisfit(row.getBytes(UTF_8)));
+          body,
+          feed,
+          false,
+          respeller(spelling, feed),
+          (_, row) -> feed.addMisfit(row.getBytes(UTF_8)));
       return;
     }
     if (body.canReopen() && mayStand) {
@@ -180,8 +184,8 @@ final class JsonDialect implements Dialect {
         // The pass below either mends the row or refuses it again.
       }
     }
-    JsonRespeller respeller = respeller(spelling);
-    JsonRespeller names = new JsonRespeller(file, (_, text) -> text);
+    JsonRespeller respeller = respeller(spelling, feed);
+    JsonRespeller names = new JsonRespeller(file, false, (_, text) -> text);
     AtomicLong toSkip = new AtomicLong(feed.count() - before);
     eachRow(
         open(body),
@@ -332,7 +336,7 @@ final class JsonDialect implements Dialect {
     } catch (BadValue bad) {
       if (feed.renew()) {
         add(respelled.asParserOnFirstToken(), respeller, feed);
-      } else if (feed.takesMisfits() && bad.getMessage().contains("no such column")) {
+      } else if (feed.takesMisfits() && bad.isUnknownColumn()) {
         // Its other values are in the standard form now, and no column that is left out remains.
         feed.addMisfit(textOf(respelled.asParserOnFirstToken()).getBytes(UTF_8));
       } else {
@@ -359,6 +363,7 @@ final class JsonDialect implements Dialect {
     JsonRespeller collector =
         new JsonRespeller(
             file,
+            false,
             (field, text) -> {
               seen.add(Map.entry(field.type, text));
               return text;
@@ -369,9 +374,10 @@ final class JsonDialect implements Dialect {
     return new Spelling(options, sample, null);
   }
 
-  private JsonRespeller respeller(Spelling spelling) {
+  private JsonRespeller respeller(Spelling spelling, RowFeed feed) {
     return new JsonRespeller(
         file,
+        feed.takesMisfits(),
         (field, text) -> {
           String standard = spelling.standard(field.type, field.path, text);
           if (options.isInferred(field)) {

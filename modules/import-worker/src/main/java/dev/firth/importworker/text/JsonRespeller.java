@@ -33,7 +33,11 @@ final class JsonRespeller {
   private final List<FileColumns.Folder> folders;
   private final BitSet fromFolders = new BitSet();
 
-  JsonRespeller(FileColumns file, BiFunction<Field, String, String> standard) {
+  /** Whether fields that have neither a column nor a value are kept, for a node to judge. */
+  private final boolean keepsEmpty;
+
+  JsonRespeller(FileColumns file, boolean keepsEmpty, BiFunction<Field, String, String> standard) {
+    this.keepsEmpty = keepsEmpty;
     this.file = file;
     this.folders = file.folders();
     this.standard = standard;
@@ -93,12 +97,19 @@ final class JsonRespeller {
       if (isRow && at >= 0) {
         given.set(at);
       }
-      out.writeFieldName(field.kind == Kind.MAP || at < 0 ? name : field.children[at].name);
       in.nextToken();
-      if (at < 0) {
-        out.copyCurrentStructure(in);
-      } else {
+      if (at >= 0) {
+        out.writeFieldName(field.kind == Kind.MAP ? name : field.children[at].name);
         value(field.children[at], in, out);
+        continue;
+      }
+      TokenBuffer unknown = new TokenBuffer(null, false);
+      unknown.copyCurrentStructure(in);
+      if (keepsEmpty || hasValue(unknown.asParser())) {
+        out.writeFieldName(name);
+        out.append(unknown);
+      } else {
+        file.leaveOutEmpty(field.pathOf(name));
       }
     }
     if (isRow && !folders.isEmpty()) {
@@ -107,10 +118,21 @@ final class JsonRespeller {
     out.writeEndObject();
   }
 
+  private static boolean hasValue(JsonParser in) throws IOException {
+    for (JsonToken token = in.nextToken(); token != null; token = in.nextToken()) {
+      if (token.isScalarValue()
+          && token != JsonToken.VALUE_NULL
+          && !Spelling.isNull(in.getText())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** A file's table does not change while it is read, and a pipe has no folders. */
   private void addConstants(Field row, BitSet given, TokenBuffer out) throws IOException {
     if (fromFolders.isEmpty()) {
-      folders.forEach(folder -> fromFolders.set(file.columnOf(row, folder)));
+      file.folders(row).forEach(folder -> fromFolders.set(file.columnOf(row, folder)));
     }
     given.and(fromFolders);
     for (FileColumns.Constant constant :

@@ -9,6 +9,7 @@ import dev.firth.runtime.Json;
 import dev.firth.tables.ImportTables;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * @param skipColumns the inputs' columns that are left out
  * @param ignoreCase whether the inputs may spell one column's name in several ways
  * @param nanos if null, a time that is finer than a microsecond is refused
+ * @param emptyCells in rows without a header, the places of the table's fields that have no column
+ *     yet. The place -1 stands for any that are not known.
+ * @param formerNames of the table's fields, by their IDs
  */
 public record ReadOptions(
     @Nullable String encoding,
@@ -49,7 +53,11 @@ public record ReadOptions(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<String> skipColumns,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ignoreCase,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Nanos nanos) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Nanos nanos,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, String> emptyCells,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, Set<String>> formerNames) {
   public static final ReadOptions NONE = Json.MAPPER.convertValue(Map.of(), ReadOptions.class);
 
   /** A copy with one option changed, which is named as in a plan's JSON. */

@@ -43,7 +43,8 @@ public final class TextPipe {
       ByteArrayOutputStream sample = new ByteArrayOutputStream();
       Stop stop = readHead(name, options, content, sample);
       TextHead head = TextHead.of(name, sample.toByteArray(), stop != Stop.IN_LINE, options);
-      Dialect dialect = Dialect.of(head, new FileColumns(name, options, NameSpellings.learning()));
+      FileColumns columns = new FileColumns(name, options, NameSpellings.learning());
+      Dialect dialect = Dialect.of(head, columns);
       dialect.notes().forEach(notes);
       if (stop == Stop.AT_END) {
         dialect.checkEnd(head.sample());
@@ -53,6 +54,7 @@ public final class TextPipe {
               new ByteArrayInputStream(sample.toByteArray()), flushingWhenDry(content, feed));
       feed.screenWith(Lossless.screen(options, notes));
       dialect.read(once(head.open(again)), feed);
+      columns.notes().forEach(notes);
     } catch (BadLine bad) {
       throw bad.in(name, 0);
     } catch (ZipException | EOFException e) {
