@@ -76,7 +76,8 @@ def test_a_file_is_written_once_unless_it_is_new_or_asked_for_again(
         return int(json.loads(cluster.firth("write", table, *arguments, "--json").stdout)["rows"])
 
     create(cluster, table)
-    first, second = (csv(tmp_path / f"{n}.csv", range(20_000)) for n in (1, 2))
+    first = csv(tmp_path / "1.csv", range(20_000))
+    second = csv(tmp_path / "2.csv", range(20_000, 40_000))
 
     # The table is now as after a run over both files that stopped halfway.
     assert wrote(second) == 20_000
@@ -85,9 +86,11 @@ def test_a_file_is_written_once_unless_it_is_new_or_asked_for_again(
     assert wrote(first, "--again") == 20_000
     time_ns = os.stat(first).st_mtime_ns
     os.utime(csv(Path(first), range(19_999, -1, -1)), ns=(time_ns, time_ns))
+    os.link(second, tmp_path / "0.csv")
+    assert wrote(str(tmp_path)) == 20_000
     os.utime(second, (1e9, 1e9))
-    assert wrote(first, second) == 40_000
-    assert cluster.read(table, 100_000).num_rows == 100_000
+    assert "--again" in cluster.firth("write", table, second, check=False).stderr
+    assert cluster.read(table, 80_000).num_rows == 80_000
 
 
 @pytest.mark.parametrize(("before", "after"), [(10, 12), (10, 20_000), (20_000, 20_002)])
@@ -121,11 +124,10 @@ def test_files_that_only_begin_alike_are_each_written_once(
     create(cluster, table)
     log, other = tmp_path / "log.csv", tmp_path / "other.csv"
 
-    for path, last, rows in (log, "a,1\n", 11), (log, "b,1\nb,2\n", 12), (other, "b,1\n", 11):
+    for path, last, rows in (log, "a,1\n", 11), (log, "b,1\nb,2\n", 12), (other, "c,1\n", 11):
         done = cluster.firth("write", table, csv(path, range(10), last))
         assert f"Wrote {rows} row(s)" in done.stdout
 
-    # The log now starts with the rows of the other file, but it was written first.
     assert "Wrote 0 row(s)" in cluster.firth("write", table, str(tmp_path)).stdout
 
 

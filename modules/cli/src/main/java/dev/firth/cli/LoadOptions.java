@@ -22,7 +22,7 @@ final class LoadOptions {
 
   @Option(
       names = "--allow-copies",
-      description = "With --new-files, load files that look like copies of loaded ones (refused).")
+      description = "Load new files that look like copies of others (refused).")
   boolean allowCopies;
 
   @Option(names = "--replace", description = "Take the place of all the table's rows.")

@@ -34,7 +34,7 @@ final class WriteCommand implements Callable<Integer> {
 
   @Option(
       names = "--again",
-      description = "Add the rows even of files that were written before, or have grown since.")
+      description = "Add the rows even of files that were written before, or look like copies.")
   boolean again;
 
   @Mixin FolderOptions folders = new FolderOptions();

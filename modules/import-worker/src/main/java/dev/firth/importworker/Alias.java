@@ -2,31 +2,17 @@ package dev.firth.importworker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.firth.importworker.input.InputFile;
-import dev.firth.importworker.input.Inputs;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.UUID;
-import java.util.regex.MatchResult;
-import java.util.stream.Collectors;
 
 /** Makes aliases: the digests that a table remembers of a file, beside its path. */
 final class Alias {
   private Alias() {}
 
+  /** A fact about rows ends with the folders that give them values, such as {@code robot=r1/}. */
   static String of(String fact) {
     return digest(fact.getBytes(UTF_8));
-  }
-
-  /** Folders such as {@code robot=r1} give rows values, so equal files under others differ. */
-  static String underFolders(InputFile file, String fact) {
-    return of(
-        fact
-            + Inputs.COLUMN_FOLDER
-                .matcher(file.uri())
-                .results()
-                .map(MatchResult::group)
-                .collect(Collectors.joining()));
   }
 
   /** It has only 96 bits, since a plan may hold millions. */

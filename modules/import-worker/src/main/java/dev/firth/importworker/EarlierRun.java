@@ -37,10 +37,6 @@ final class EarlierRun {
     return ids.get(write);
   }
 
-  boolean beganAll() {
-    return bucketsByWrite.size() == ids.size();
-  }
-
   Set<String> usedIds() {
     return bucketsByWrite.keySet().stream().map(ids::get).collect(Collectors.toSet());
   }

@@ -35,6 +35,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -103,8 +104,8 @@ public final class FileWrites {
    * Reads the files through once, so that a bad row anywhere means that nothing is written. The
    * write IDs are the same in each run, so a repeat adds only what is missing.
    *
-   * @param writer starts the IDs. Without it, each file's come from its path, time and bytes, and a
-   *     file that has grown since it was sent is refused.
+   * @param writer starts the IDs. Without it, each file's come from its path, time and bytes, and
+   *     any other file that repeats the rows of one is refused.
    */
   public Written files(
       List<String> places,
@@ -125,10 +126,25 @@ public final class FileWrites {
         files,
         quiet);
     List<Fingerprint> prints = Fingerprint.of(files, quiet);
-    List<Series> series =
+    SentFiles sent = new SentFiles(client.api(), layout.table().name().toString());
+    List<List<Series>> choices =
         writer == null
-            ? prints.stream().map(Series::ofVersion).toList()
-            : List.of(new Series(writer + "/files", files));
+            ? prints.stream().map(Series::byEachPath).toList()
+            : List.of(List.of(new Series(writer + "/files", files)));
+    List<String> firstIds = choices.stream().flatMap(List::stream).map(one -> one.id(0)).toList();
+    Set<String> written = new EarlierRun(client.api(), layout, firstIds).usedIds();
+    // A run that died before its first write has still noted its files.
+    Set<String> begun = new HashSet<>(writer == null ? sent.had(firstIds) : Set.of());
+    begun.addAll(written);
+    List<Series> series =
+        choices.stream()
+            .map(
+                all ->
+                    all.stream()
+                        .filter(one -> begun.contains(one.id(0)))
+                        .findFirst()
+                        .orElse(all.getFirst()))
+            .toList();
     Readers readers = new Readers(inputs, options, notes);
     Trial trial = new Trial(schema);
     try {
@@ -140,8 +156,7 @@ public final class FileWrites {
         return new FileWrites(client, loaded.name())
             .files(places, writer, folders, stores, given, notes);
       }
-      List<String> firstIds = series.stream().map(one -> one.id(0)).toList();
-      if (!options.noHeader() || !new EarlierRun(client.api(), layout, firstIds).beganAll()) {
+      if (!options.noHeader() || !series.stream().allMatch(one -> written.contains(one.id(0)))) {
         throw misfit;
       }
       trial = tryFewerColumns(quiet, series).orElseThrow(() -> misfit);
@@ -150,14 +165,18 @@ public final class FileWrites {
     readers.unusedSkips().forEach(notes);
     EarlierRun run = new EarlierRun(client.api(), layout, trial.ids);
     earlier = run;
-    SentFiles sent = new SentFiles(client.api(), layout.table().name().toString());
     if (writer == null) {
-      Set<String> written = run.usedIds();
-      sent.admit(
-          prints,
-          prints.stream().filter(one -> !written.contains(Series.ofVersion(one).id(0))).toList());
+      List<Fingerprint> fresh =
+          IntStream.range(0, prints.size())
+              .filter(i -> !begun.contains(series.get(i).id(0)))
+              .mapToObj(prints::get)
+              .toList();
+      Repeats repeats = new Repeats(sent.table(), quiet, sent::had, "--again");
+      repeats.requireNoneOfOldRelease(fresh, false);
+      repeats.requireNone(fresh);
+      sent.note(series.stream().map(one -> one.id(0)));
     }
-    sent.note(prints);
+    sent.note(prints.stream().flatMap(one -> one.left().stream()));
     RowSchema read = trial.columns;
     if (writer != null && run.usedIds().isEmpty()) {
       new EarlierRun(client.api(), layout, List.of(writer + ":0"))
@@ -192,15 +211,18 @@ public final class FileWrites {
   /** Files whose rows are cut into the writes {@code PREFIX:0}, {@code PREFIX:1} and so on. */
   private record Series(String prefix, List<InputFile> files) {
     /**
-     * Each file has its own IDs, so a repeat may be given more files or another order. A file that
-     * was made anew has another time, and its rows count as new even if they are equal.
+     * Each file has its own IDs, so a repeat may be given more files or another order. It goes on
+     * under whichever of its paths it was begun by.
      */
-    static Series ofVersion(Fingerprint print) {
+    static List<Series> byEachPath(Fingerprint print) {
       InputFile file = print.file();
-      String path = requireNonNullElse(file.resolved(), file.uri());
-      String version =
-          "%s %s %s %s".formatted(path, file.modifiedMs(), file.etag(), print.checksum());
-      return new Series("file-" + Alias.of(version), List.of(file));
+      return file.paths()
+          .map(one -> requireNonNullElse(one.resolved(), one.uri()))
+          .map(
+              path ->
+                  "%s %s %s %s".formatted(path, file.modifiedMs(), file.etag(), print.checksum()))
+          .map(version -> new Series("file-" + Alias.of(version), List.of(file)))
+          .toList();
     }
 
     String id(int write) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.firth.importworker.input.InputFile;
 import dev.firth.importworker.input.Inputs;
+import dev.firth.importworker.text.FileColumns;
 import dev.firth.importworker.text.TextStart;
 import dev.firth.parquet.footer.Footers;
 import dev.firth.parquet.footer.Misfit;
@@ -17,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a table knows a file by, apart from its path.
  *
- * <p>A text is known by its first rows, or by its first bytes if it is long, so it is found again
- * at the start of a log that has grown or been compressed. Parquet cannot grow, and is known by its
- * bytes. Either match only stops a job. A file is left out as moved only if all its bytes and its
- * time are the same.
+ * <p>A text is known by its first rows, so it is found again at the start of a log that has grown
+ * or been compressed. Parquet cannot grow, and is known by its bytes. Either match only stops a
+ * job. A file is left out as moved only if all its bytes and its time are the same.
  *
+ * @param folders those that give its rows values, and then all, if earlier releases differ so
  * @param checksum of all its bytes. Null for an object, since one machine cannot read all that a
  *     large import takes from a store, and a move there changes the time anyway.
  * @param clues what to ask, to find a file that this one repeats
@@ -30,122 +31,137 @@ import org.jspecify.annotations.Nullable;
  * @param forLaterRuns more such aliases, for which its own run does not ask
  * @param marks for a text, aliases of ever more of its first rows, which every text leaves that
  *     begins so
+ * @param lastMarks if all its rows are known, what a text has left of which it is a shorter copy
  */
 record Fingerprint(
     InputFile file,
-    Kind kind,
+    List<String> folders,
     @Nullable String checksum,
     List<Clue> clues,
     List<String> remembered,
     List<String> forLaterRuns,
-    List<String> marks) {
+    List<String> marks,
+    List<String> lastMarks) {
   static final int READS_AT_ONCE = 64;
   private static final int BLOCK_BYTES = 64 << 10;
 
-  enum Kind {
-    PARQUET,
-    /** A text that ends within its {@link TextStart}, so that all its rows are known. */
-    SHORT_TEXT,
-    LONG_TEXT
-  }
-
   static List<Fingerprint> of(List<InputFile> files, Readers readers) throws IOException {
     return Parallel.map(
-        files, READS_AT_ONCE, file -> of(file, sum(file, readers.inputs()), readers));
+        files, READS_AT_ONCE, file -> of(file, readers.inputs(), readers.columns(file)));
   }
 
-  private static Fingerprint of(InputFile file, @Nullable String checksum, Readers readers)
+  /** It is also known, and asked for, as earlier releases would have known it. */
+  private static Fingerprint of(InputFile file, Inputs inputs, FileColumns columns)
       throws IOException {
-    TextStart start = TextStart.of(readers.inputs(), file);
-    if (!isParquet(start)) {
-      return ofText(file, checksum, start, readers);
+    String checksum = sum(file, inputs);
+    TextStart start = TextStart.of(inputs, file);
+    Fingerprint now = of(file, checksum, start, inputs, columns);
+    FileColumns formerly = columns.asFormerlyKnown();
+    if (formerly.folderText().equals(columns.folderText())
+        && (isParquet(start) || new String(start.bytes(), ISO_8859_1).indexOf('\\') < 0)) {
+      return now;
     }
-    byte[] footer = footerIfAnyRows(file, readers.inputs());
-    if (footer == null) {
-      return new Fingerprint(
-          file, Kind.PARQUET, checksum, List.of(), List.of(), List.of(), List.of());
-    }
-    String lead =
-        Alias.underFolders(file, file.size() + Alias.digest(start.bytes()) + Alias.digest(footer));
-    String proof = hasBytes(lead, checksum);
-    // If either file is an object, there is nothing more to compare.
-    Clue.Closer closer =
-        checksum == null
-            ? null
-            : () -> List.of(Clue.proof(file, proof), Clue.proof(file, hasBytes(lead, null)));
-    List<Clue> clues = List.of(new Clue(file, lead, closer));
+    Fingerprint then = of(file, checksum, start, inputs, formerly);
     return new Fingerprint(
-        file, Kind.PARQUET, checksum, clues, List.of(lead, proof), List.of(), List.of());
+        file,
+        both(now.folders, then.folders),
+        checksum,
+        both(now.clues, then.clues),
+        now.remembered,
+        both(now.forLaterRuns, then.left()),
+        now.marks,
+        both(now.lastMarks, then.lastMarks));
   }
 
-  private static Fingerprint ofText(
-      InputFile file, @Nullable String checksum, TextStart start, Readers readers)
+  private static <T> List<T> both(List<T> some, List<T> others) {
+    return Stream.concat(some.stream(), others.stream()).distinct().toList();
+  }
+
+  private static Fingerprint of(
+      InputFile file,
+      @Nullable String checksum,
+      TextStart start,
+      Inputs inputs,
+      FileColumns columns)
       throws IOException {
-    FirstRows rows = new FirstRows(file, start, readers);
-    List<String> leads = rows.leads();
+    String folders = columns.folderText();
     List<Clue> clues = new ArrayList<>();
+    List<String> none = List.of();
+    if (isParquet(start)) {
+      List<String> remembered = none;
+      if (footerIfAnyRows(file, inputs) instanceof byte[] footer) {
+        String lead =
+            Alias.of(file.size() + Alias.digest(start.bytes()) + Alias.digest(footer) + folders);
+        String proof = hasBytes(lead, checksum);
+        // If either file is an object, there is nothing more to compare.
+        List<Clue> closer =
+            List.of(Clue.proof(file, proof), Clue.proof(file, hasBytes(lead, null)));
+        clues.add(new Clue(file, lead, checksum == null ? null : () -> closer));
+        remembered = List.of(lead, proof);
+      }
+      return new Fingerprint(file, List.of(folders), checksum, clues, remembered, none, none, none);
+    }
+    FirstRows rows = new FirstRows(file, start, columns);
+    // A job cannot hold the rows of all its files.
+    Parallel.Mapping<InputFile, FirstRows> reread =
+        same -> new FirstRows(same, TextStart.of(inputs, same), columns);
+    List<String> leads = rows.leads();
     for (int power = 0; power < leads.size(); power++) {
       int count = 1 << power;
-      clues.add(new Clue(file, leads.get(power), () -> reread(file, readers).after(count)));
+      clues.add(new Clue(file, leads.get(power), () -> reread.apply(file).after(count)));
     }
     if (!leads.isEmpty()) {
-      clues.add(new Clue(file, rows.cutAfter(0), () -> reread(file, readers).cutsOfFirstRow()));
+      clues.add(new Clue(file, rows.cutAfter(0), () -> reread.apply(file).cutsOfFirstRow()));
     }
+    rows.tellingMark(start.whole()).forEach(mark -> clues.add(Clue.proof(file, mark)));
     List<String> remembered = rows.remembered();
+    List<String> marks = rows.marks();
     if (!start.whole()) {
       // Rows can be long, so those that end within the start may be few, or none.
-      remembered = List.of(Alias.underFolders(file, "begins " + Alias.digest(start.bytes())));
+      remembered = List.of(Alias.of("begins " + Alias.digest(start.bytes()) + folders));
       clues.add(Clue.proof(file, remembered.getFirst()));
     } else {
       rows.markIfEnded().ifPresent(mark -> clues.add(Clue.proof(file, mark)));
     }
-    Kind kind = start.whole() ? Kind.SHORT_TEXT : Kind.LONG_TEXT;
+    List<String> last = start.whole() && !marks.isEmpty() ? List.of(marks.getLast()) : none;
     return new Fingerprint(
-        file, kind, checksum, clues, remembered, rows.ifCutInFirstRow(), rows.marks());
-  }
-
-  /** A job cannot hold the rows of all its files. */
-  private static FirstRows reread(InputFile file, Readers readers) throws IOException {
-    return new FirstRows(file, TextStart.of(readers.inputs(), file), readers);
-  }
-
-  /** The files for a plan whose commit lets copies pass. */
-  static List<InputFile> addTo(List<InputFile> files, Readers readers) throws IOException {
-    return of(files, readers).stream().map(one -> one.knownBy(one.moved(false))).toList();
+        file, List.of(folders), checksum, clues, remembered, rows.ifCutInFirstRow(), marks, last);
   }
 
   /**
-   * The alias that it shares only with itself after a move, if it has one.
+   * The aliases that it shares only with itself after a move, if it has rows.
    *
-   * @param sameFolders whether it holds only under folders that give columns the same values
+   * @param sameFolders whether they hold only under folders that give columns the same values
    */
   List<String> moved(boolean sameFolders) {
-    if (checksum == null) {
-      return List.of();
-    }
     String fact = "is " + file.size() + " " + checksum + " at " + file.modifiedMs();
-    return List.of(sameFolders ? Alias.underFolders(file, fact) : Alias.of(fact));
+    return checksum == null || remembered.isEmpty()
+        ? List.of()
+        : (sameFolders ? folders : List.of("")).stream().map(one -> Alias.of(fact + one)).toList();
   }
 
   /** The aliases by which a later run finds that a file repeats this one. */
   List<String> left() {
-    return Stream.concat(remembered.stream(), forLaterRuns.stream()).toList();
-  }
-
-  /** For a long text, an alias that it loses when it grows. */
-  String asLongAsNow() {
-    return hasBytes(remembered.getFirst() + " of " + file.size(), checksum);
+    return both(both(remembered, forLaterRuns), marks);
   }
 
   /** The file for a plan, whose commit is refused if the table has had one of these aliases. */
   InputFile knownBy(List<String> own) {
     return file.withAliases(
         own,
-        Stream.of(moved(true), moved(false), left(), marks)
+        Stream.of(moved(true), moved(false), left(), linked(file, folders.getFirst(), ""))
             .flatMap(List::stream)
             .distinct()
             .filter(alias -> !own.contains(alias))
             .toList());
+  }
+
+  /** A symbolic link is remembered by its target, which says nothing of the link's own folders. */
+  static List<String> linked(InputFile file, String... folders) {
+    return Stream.of(folders)
+        .filter(_ -> file.resolved() != null)
+        .map(one -> Alias.of("links to " + file.resolved() + " from " + one))
+        .toList();
   }
 
   static boolean isParquet(TextStart start) {

@@ -3,6 +3,7 @@ package dev.firth.importworker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.firth.importworker.input.InputFile;
+import dev.firth.importworker.text.FileColumns;
 import dev.firth.importworker.text.TextStart;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,7 +25,11 @@ final class FirstRows {
    */
   private static final int MARKED_ROWS = 16;
 
+  /** Texts whose first rows agree for this long are taken for copies, whatever follows. */
+  private static final int TELLING_CHARS = 32 << 10;
+
   private final InputFile file;
+  private final String folders;
   private final List<String> rows;
 
   /** Whether the last row has no line end, so that the log may go on within it. */
@@ -33,8 +38,9 @@ final class FirstRows {
   /** For each count of rows, from none, the checksum of so many. */
   private final long[] sums;
 
-  FirstRows(InputFile file, TextStart start, Readers readers) throws IOException {
-    TextStart.Rows found = start.rows(readers.columns(file));
+  FirstRows(InputFile file, TextStart start, FileColumns columns) throws IOException {
+    TextStart.Rows found = start.rows(columns);
+    this.folders = columns.folderText();
     this.file = file;
     this.rows = found.texts();
     this.unended = found.unended() && !rows.isEmpty();
@@ -55,10 +61,26 @@ final class FirstRows {
 
   /** What every text leaves that begins with its first 1, 2, 3, ... 16, 32, 64, ... rows. */
   List<String> marks() {
+    return marked().mapToObj(this::mark).toList();
+  }
+
+  private IntStream marked() {
     return IntStream.iterate(
-            1, count -> count <= wholeRows(), count -> count < MARKED_ROWS ? count + 1 : 2 * count)
-        .mapToObj(this::mark)
-        .toList();
+        1, count -> count <= wholeRows(), count -> count < MARKED_ROWS ? count + 1 : 2 * count);
+  }
+
+  /**
+   * The first mark after {@link #TELLING_CHARS} of rows, if any. A long text's start holds fewer
+   * rows under another title, encoding or layout, so of that a quarter will do.
+   */
+  List<String> tellingMark(boolean whole) {
+    long[] chars = new long[rows.size() + 1];
+    for (int i = 0; i < rows.size(); i++) {
+      // The first row's text begins with the header's line.
+      chars[i + 1] = chars[i] + rows.get(i).length() - (i == 0 ? rows.get(0).indexOf('\n') : -1);
+    }
+    long needed = whole ? TELLING_CHARS : Math.max(TELLING_CHARS / 32, chars[rows.size()] / 4);
+    return marked().filter(count -> chars[count] >= needed).limit(1).mapToObj(this::mark).toList();
   }
 
   /** The mark that it would also have if its last line were ended. */
@@ -114,24 +136,24 @@ final class FirstRows {
       } else {
         long before = sums[count];
         String next = rows.get(count);
-        clues.add(new Clue(file, cutAfter(count), () -> cutsOf(file, before, next)));
+        clues.add(new Clue(file, cutAfter(count), () -> cutsOf(before, next)));
       }
     }
     return clues;
   }
 
   List<Clue> cutsOfFirstRow() {
-    return cutsOf(file, 0, rows.getFirst());
+    return cutsOf(0, rows.getFirst());
   }
 
   /** The proofs of all the texts that end within this row. */
-  private static List<Clue> cutsOf(InputFile file, long before, String row) {
+  private List<Clue> cutsOf(long before, String row) {
     byte[] bytes = row.getBytes(UTF_8);
     Checksum sum = new Checksum();
-    List<Clue> proofs = new ArrayList<>(List.of(Clue.proof(file, cut(file, before, sum))));
+    List<Clue> proofs = new ArrayList<>(List.of(Clue.proof(file, cut(before, sum))));
     for (int i = 0; i < bytes.length; i++) {
       sum.add(bytes, i, 1);
-      proofs.add(Clue.proof(file, cut(file, before, sum)));
+      proofs.add(Clue.proof(file, cut(before, sum)));
     }
     return proofs;
   }
@@ -145,14 +167,14 @@ final class FirstRows {
     }
     Checksum sum = new Checksum();
     sum.add(row.substring(0, end));
-    return cut(file, sums[rows.size() - 1], sum);
+    return cut(sums[rows.size() - 1], sum);
   }
 
-  private static String cut(InputFile file, long before, Checksum rest) {
-    return Alias.underFolders(file, "ends with " + rest.value() + " after " + before);
+  private String cut(long before, Checksum rest) {
+    return Alias.of("ends with " + rest.value() + " after " + before + folders);
   }
 
   private String alias(String fact, long sum) {
-    return Alias.underFolders(file, fact + " the rows " + sum);
+    return Alias.of(fact + " the rows " + sum + folders);
   }
 }

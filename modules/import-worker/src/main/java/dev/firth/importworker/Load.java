@@ -7,7 +7,7 @@ import dev.firth.client.ImportPlan;
  *
  * @param skipChanged with {@link Mode#NEW_FILES}, whether to leave out a file that has changed
  *     since the table loaded it
- * @param allowCopies likewise, whether to load a new file that has the bytes of a loaded one
+ * @param allowCopies whether to load a new file that repeats the rows of another
  * @param discardStreamedRows whether the rows that it replaces may have been streamed
  */
 public record Load(
@@ -26,8 +26,9 @@ public record Load(
     if (skipChanged && mode != Mode.NEW_FILES) {
       throw new IllegalArgumentException("--skip-changed needs --new-files");
     }
-    if (allowCopies && mode != Mode.NEW_FILES) {
-      throw new IllegalArgumentException("--allow-copies needs --new-files");
+    if (allowCopies && mode != Mode.NEW_FILES && mode != Mode.PLAIN) {
+      throw new IllegalArgumentException(
+          "--allow-copies is implied by --append and by a replacement");
     }
     if (discardStreamedRows && mode != Mode.REPLACE && mode != Mode.REPLACE_PARTITIONS) {
       throw new IllegalArgumentException(

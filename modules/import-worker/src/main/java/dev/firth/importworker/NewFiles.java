@@ -1,13 +1,17 @@
 package dev.firth.importworker;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import dev.firth.client.FirthClient;
 import dev.firth.importworker.input.InputFile;
 import dev.firth.importworker.text.FileColumns;
 import dev.firth.importworker.text.FileColumns.Folder;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Picks the files of a job with {@code --new-files} that its table has not had by any path. */
+/** Finds which of a job's files its table has not had by any path. */
 record NewFiles(FirthClient client, Readers readers, Job job) {
   private record Likeness(List<String> alias, List<String> columns) {}
 
@@ -27,6 +31,7 @@ record NewFiles(FirthClient client, Readers readers, Job job) {
    */
   List<InputFile> among(LoadedInputs had, Consumer<String> notes) throws IOException {
     Load load = job.load();
+    requireSameFolders(had.loaded());
     List<Fingerprint> named = Fingerprint.of(had.onlyNew(load.skipChanged(), notes), readers);
     List<Fingerprint> seen = had(named, one -> one.moved(false));
     Set<Fingerprint> twins = twins(seen, had.loaded());
@@ -36,17 +41,12 @@ record NewFiles(FirthClient client, Readers readers, Job job) {
     }
     Set<Fingerprint> known = seen.stream().filter(one -> !twins.contains(one)).collect(toSet());
     List<Fingerprint> fresh = named.stream().filter(one -> !known.contains(one)).toList();
-    Repeats repeats = new Repeats(job.table(), readers, this::hadAliases);
     // The turns come first, so that a commit during the checks either shows in them or takes one.
-    Map<String, String> turns = load.allowCopies() ? Map.of() : repeats.nextTurns(fresh);
-    if (!fresh.isEmpty()
-        && Planner.unlessMissing(() -> client.catalog().schema(job.table())).isPresent()) {
-      repeats.requireNoneOfOldRelease(fresh, load.allowCopies());
-    }
+    Map<String, String> turns = load.allowCopies() ? Map.of() : repeats().nextTurns(fresh);
+    requireNoRepeats(fresh, had);
     if (load.allowCopies()) {
       return fresh.stream().map(one -> one.knownBy(moved.apply(one))).toList();
     }
-    repeats.requireNone(fresh);
     return fresh.stream()
         .map(
             one -> {
@@ -56,6 +56,64 @@ record NewFiles(FirthClient client, Readers readers, Job job) {
               return one.knownBy(List.copyOf(own));
             })
         .toList();
+  }
+
+  /** For a job that loads all of its files or none. */
+  List<InputFile> all(List<InputFile> files) throws IOException {
+    List<Fingerprint> prints = Fingerprint.of(files, readers);
+    if (job.load().mode() == Load.Mode.PLAIN) {
+      LoadedInputs had = new LoadedInputs(client, job.table(), files);
+      had.requireAllNew();
+      requireNoRepeats(prints, had);
+    }
+    return prints.stream().map(one -> one.knownBy(one.moved(false))).toList();
+  }
+
+  private Repeats repeats() {
+    return new Repeats(job.table(), readers, this::hadAliases, "--allow-copies");
+  }
+
+  private void requireNoRepeats(List<Fingerprint> fresh, LoadedInputs had) throws IOException {
+    if (!fresh.isEmpty() && had.imports() > 0) {
+      repeats().requireNoneOfOldRelease(fresh, job.load().allowCopies());
+    }
+    if (!job.load().allowCopies()) {
+      repeats().requireNone(fresh);
+      // Release 0.5.0 left nothing of the rows within gzip.
+      List<InputFile> packed =
+          fresh.stream().map(one -> new InputFile(one.file().uri() + ".gz", 0, 0, null)).toList();
+      Set<String> present = uris(had.loaded());
+      for (String uri : uris(new LoadedInputs(client, job.table(), packed).loaded())) {
+        if (!present.contains(uri)) {
+          throw repeats()
+              .refusal(
+                  "Table %s has had %s, and a new file may be that one unpacked"
+                      .formatted(job.table(), uri));
+        }
+      }
+    }
+  }
+
+  /** A link to a loaded file has other rows if its folders give them other values. */
+  private void requireSameFolders(Set<InputFile> loaded) {
+    Map<InputFile, String> folders = new HashMap<>();
+    loaded.forEach(file -> folders.put(file, readers.columns(file).folderText()));
+    folders.entrySet().removeIf(one -> one.getKey().resolved() == null || one.getValue().isEmpty());
+    List<String> asked = new ArrayList<>();
+    folders.forEach((file, own) -> asked.addAll(Fingerprint.linked(file, own, "")));
+    Set<String> known = hadAliases(asked);
+    folders.forEach(
+        (file, own) -> {
+          InputFile target = new InputFile(requireNonNull(file.resolved()), 0, 0, null);
+          if (!known.containsAll(Fingerprint.linked(file, own))
+              && (!own.contains(readers.columns(target).folderText())
+                  || known.containsAll(Fingerprint.linked(file, "")))) {
+            throw new FirthException(
+                ErrorCode.CONFLICT,
+                "%s is a link to a file that table %s has had under other folder values. Leave it out, or make it a copy"
+                    .formatted(file.uri(), job.table()));
+          }
+        });
   }
 
   private LoadedInputs ask(List<Fingerprint> files, Function<Fingerprint, List<String>> aliases) {

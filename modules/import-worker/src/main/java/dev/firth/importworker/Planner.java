@@ -237,16 +237,19 @@ public final class Planner {
   }
 
   private ImportStatus open(String id, Job job, List<InputFile> found) throws IOException {
+    Optional<ExistingTable> table = unlessMissing(() -> ExistingTable.load(client, job.table()));
+    if (job.load().mode() == Load.Mode.PLAIN) {
+      table.ifPresent(ExistingTable::requireNoEarlierImport);
+    }
     List<InputFile> files =
         job.load().mode() == Load.Mode.NEW_FILES
             ? found
-            : Fingerprint.addTo(found, plainReaders(job));
+            : new NewFiles(client, plainReaders(job), job).all(found);
     int count = requireNonNullElse(job.parts(), Parts.suggested(files));
     if (count < 1 || count > Parts.MAX_PARTS) {
       throw new IllegalArgumentException("--parts must be from 1 to " + Parts.MAX_PARTS);
     }
     long bytes = files.stream().mapToLong(InputFile::size).sum();
-    Optional<ExistingTable> table = unlessMissing(() -> ExistingTable.load(client, job.table()));
     Readers readers =
         plainReaders(job).settingAside(new BadRows(requireNonNullElse(job.maxBadRows(), 0L)));
     SplitFrames.requireIndexInColumns(files, readers);
@@ -304,10 +307,6 @@ public final class Planner {
 
   private Target into(ExistingTable found, Job job, List<InputFile> files, int parts, Readers plain)
       throws IOException {
-    if (job.load().mode() == Load.Mode.PLAIN) {
-      found.requireNoEarlierImport();
-      new LoadedInputs(client, job.table(), files).requireAllNew();
-    }
     found.requireAsDescribed(job);
     UntypedColumns.requireOnlyText(found, files, plain.with(found.tell(job.read())));
     AddedColumns.addTo(client, found, files, plain, notes);

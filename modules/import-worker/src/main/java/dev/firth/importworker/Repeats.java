@@ -2,13 +2,13 @@ package dev.firth.importworker;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.firth.importworker.Fingerprint.Kind;
 import dev.firth.importworker.input.InputFile;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -16,17 +16,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Stops a job at a new file that may repeat the rows of another. Nothing tells a copy from a new
- * export of equal rows, so such a file is neither loaded nor left out unasked.
+ * Stops an import or a write at a new file that may repeat the rows of another. Nothing tells a
+ * copy from a new export of equal rows, so such a file is neither loaded nor left out unasked.
  *
- * @param had tells which of some aliases the table has had
+ * @param had tells which of some aliases the table has had, by any command
+ * @param option the one with which the command takes such files
  */
-record Repeats(String table, Readers readers, Function<List<String>, Set<String>> had) {
+record Repeats(
+    String table, Readers readers, Function<List<String>, Set<String>> had, String option) {
   private static final int FILES_AT_ONCE = 4_000;
 
   /** A lead can have thousands of proofs, and each question reads all that the table remembers. */
@@ -39,23 +42,15 @@ record Repeats(String table, Readers readers, Function<List<String>, Set<String>
 
   private static final int TOP_TURN_DIGIT = 1 << 20;
 
-  interface Known {
-    /** Those of the aliases that some file has left. */
-    Set<String> among(List<String> aliases);
-
-    /** Whether that was another file than this one. */
-    default boolean ofOther(Clue clue) {
-      return true;
-    }
-  }
-
   /**
    * Stops at a new file that starts with the rows of another, or may have only the first of one.
    */
   void requireNone(List<Fingerprint> fresh) throws IOException {
     requireNoneLoaded(cluesOf(fresh));
     Siblings siblings = new Siblings(fresh);
-    if (find(cluesOf(fresh), siblings).orElse(null) instanceof Clue proof) {
+    if (find(cluesOf(fresh), some -> some.stream().filter(siblings::isOfOther).toList())
+            .orElse(null)
+        instanceof Clue proof) {
       List<String> pair =
           Stream.of(siblings.other(proof), proof.file()).map(InputFile::uri).sorted().toList();
       throw refusal(
@@ -70,13 +65,10 @@ record Repeats(String table, Readers readers, Function<List<String>, Set<String>
    * file that differs after the mark settles nothing, since another that passed it may have gone.
    */
   private void requireNoneShorter(List<Fingerprint> fresh) {
-    List<Fingerprint> small =
-        fresh.stream()
-            .filter(one -> one.kind() == Kind.SHORT_TEXT && !one.marks().isEmpty())
-            .toList();
-    Set<String> passed = had.apply(small.stream().map(one -> one.marks().getLast()).toList());
-    for (Fingerprint one : small) {
-      if (passed.contains(one.marks().getLast())) {
+    Set<String> passed =
+        had.apply(fresh.stream().flatMap(one -> one.lastMarks().stream()).toList());
+    for (Fingerprint one : fresh) {
+      if (one.lastMarks().stream().anyMatch(passed::contains)) {
         throw refusal(
             "%s may be an older copy of a file that table %s has had. That one begins with at least half of its rows, and the rest cannot be compared"
                 .formatted(one.file().uri(), table));
@@ -128,7 +120,7 @@ record Repeats(String table, Readers readers, Function<List<String>, Set<String>
         if (moved.contains(one.moved())) {
           throw new FirthException(
               ErrorCode.CONFLICT,
-              "%s has the size, the time and the first and last bytes of a file that release 0.5.0 loaded into table %s. If it is that file, moved, leave it out with --exclude. If its rows are new, first import it with --append"
+              "%s has the size, the time and the first and last bytes of a file that release 0.5.0 loaded into table %s. If it is that file, leave it out with --exclude. If its rows are new, first import it with --append"
                   .formatted(one.file().uri(), table));
         }
       }
@@ -139,23 +131,27 @@ record Repeats(String table, Readers readers, Function<List<String>, Set<String>
   }
 
   private void requireNoneLoaded(List<Clue> clues) throws IOException {
-    if (find(clues, had::apply).orElse(null) instanceof Clue proof) {
+    UnaryOperator<List<Clue>> known =
+        some -> {
+          Set<String> found = had.apply(some.stream().map(Clue::alias).toList());
+          return some.stream().filter(one -> found.contains(one.alias())).toList();
+        };
+    if (find(clues, known).orElse(null) instanceof Clue proof) {
       throw refusal(
           "%s looks like a copy of a file that table %s has had, or starts with the rows of one"
               .formatted(proof.file().uri(), table));
     }
   }
 
-  static List<Clue> cluesOf(List<Fingerprint> files) {
+  private static List<Clue> cluesOf(List<Fingerprint> files) {
     return files.stream().flatMap(one -> one.clues().stream()).toList();
   }
 
   /** Follows those clues that are known, until one proves a repeat. */
-  static Optional<Clue> find(List<Clue> clues, Known known) throws IOException {
+  private static Optional<Clue> find(List<Clue> clues, UnaryOperator<List<Clue>> known)
+      throws IOException {
     for (List<Clue> some : batches(clues, 2 * CLUES_AT_ONCE)) {
-      Set<String> found = known.among(some.stream().map(Clue::alias).toList());
-      List<Clue> hits =
-          some.stream().filter(one -> found.contains(one.alias()) && known.ofOther(one)).toList();
+      List<Clue> hits = known.apply(some);
       Optional<Clue> proof = hits.stream().filter(one -> one.closer() == null).findFirst();
       Iterator<List<Clue>> leads = batches(hits, LEADS_AT_ONCE).iterator();
       while (proof.isEmpty() && leads.hasNext()) {
@@ -177,34 +173,34 @@ record Repeats(String table, Readers readers, Function<List<String>, Set<String>
     return items.stream().gather(Gatherers.<T>windowFixed(size)).toList();
   }
 
-  private static FirthException refusal(String finding) {
+  FirthException refusal(String finding) {
     return new FirthException(
         ErrorCode.CONFLICT,
         finding
-            + ". Move a copy out of the job's inputs. In the place of a log that has grown, put a file with only the later rows. If all the rows are new, give --allow-copies");
+            + ". Move a copy out of the job's inputs. In the place of a log that has grown, put a file with only the later rows. If all the rows are new, give "
+            + option);
   }
 
   /** What the job's own new files are to leave. Two files for an alias always include another. */
-  private static final class Siblings implements Known {
+  private static final class Siblings {
     private final Map<String, InputFile> first = new HashMap<>();
     private final Map<String, InputFile> second = new HashMap<>();
 
     Siblings(List<Fingerprint> files) {
+      Set<String> proofs = new HashSet<>();
+      cluesOf(files).stream()
+          .filter(one -> one.closer() == null)
+          .forEach(one -> proofs.add(one.alias()));
       for (Fingerprint one : files) {
-        for (String alias : one.remembered()) {
-          (first.containsKey(alias) ? second : first).putIfAbsent(alias, one.file());
-        }
+        Stream.concat(one.remembered().stream(), one.marks().stream().filter(proofs::contains))
+            .forEach(
+                alias ->
+                    (first.containsKey(alias) ? second : first).putIfAbsent(alias, one.file()));
       }
     }
 
-    @Override
-    public Set<String> among(List<String> aliases) {
-      return first.keySet();
-    }
-
-    @Override
-    public boolean ofOther(Clue clue) {
-      return !other(clue).equals(clue.file());
+    boolean isOfOther(Clue clue) {
+      return first.containsKey(clue.alias()) && !other(clue).equals(clue.file());
     }
 
     /** The clue's own file if that is the only one. */

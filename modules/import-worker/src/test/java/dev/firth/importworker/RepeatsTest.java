@@ -1,5 +1,6 @@
 package dev.firth.importworker;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,7 +35,7 @@ class RepeatsTest {
   private final Inputs inputs = new Inputs(new ObjectStores(_ -> new MemoryStore(() -> 0)));
   private final Readers readers = new Readers(inputs, ReadOptions.NONE, _ -> {});
   private final Set<String> table = new HashSet<>();
-  private final Repeats repeats = new Repeats("t", readers, _ -> table);
+  private final Repeats repeats = new Repeats("t", readers, _ -> table, "--allow-copies");
 
   @TempDir Path folder;
 
@@ -65,6 +66,57 @@ class RepeatsTest {
     load(print(header));
 
     assertThat(stops(print(alike + "8,y\n"), print(alike + "9,y\n7,y\n"), print(header))).isFalse();
+  }
+
+  /** At 8,200 rows, one form of the text is short and another long. */
+  @ParameterizedTest
+  @ValueSource(ints = {300, 8200, 16_000, 16_380, 40_000})
+  void anExportIsFoundUnderAnotherTitleAndInAnotherForm(int rows) throws IOException {
+    String first = "# Monday\n" + log("", rows);
+    String next = "# Exported on Tuesday, by the night shift\n" + log("", rows + 10);
+    for (byte[] loaded : forms(first)) {
+      for (byte[] again : forms(next)) {
+        table.clear();
+        assertThat(stops(print(loaded), print(again))).isTrue();
+        load(print(loaded));
+        assertThat(stops(print(again))).isTrue();
+      }
+    }
+  }
+
+  private static List<byte[]> forms(String text) throws IOException {
+    String wide = text.replaceAll("(?m)^(\\d+)$", "$1,3.5").replace("\nn\n", "\nn,km\n");
+    return List.of(gzip(wide), wide.replace("\n", "\r\n").getBytes(UTF_8), wide.getBytes(UTF_16));
+  }
+
+  @Test
+  void onlyFoldersThatGiveValuesTellCopiesApart() throws IOException {
+    for (ReadOptions options :
+        List.of(
+            ReadOptions.NONE,
+            ReadOptions.NONE.with("ignore_folder_columns", true),
+            ReadOptions.NONE.with("skip_columns", List.of("run")))) {
+      table.clear();
+      load(print("run=1", log("", 3), options));
+      assertThat(stops(print("run=2", log("", 3), options)))
+          .isEqualTo(!options.equals(ReadOptions.NONE));
+
+      // Earlier releases went by all folders, whatever the options.
+      table.clear();
+      load(print("run=1", log("", 3), ReadOptions.NONE));
+      assertThat(stops(print("run=1", log("", 4), options))).isTrue();
+    }
+  }
+
+  @Test
+  void aFileWithoutRowsLeavesNothing() throws IOException {
+    assertThat(print("n,v\n").knownBy(List.of()).sharedAliases()).isEmpty();
+  }
+
+  private Fingerprint print(String under, String text, ReadOptions options) throws IOException {
+    Path path = Files.createTempFile(Files.createDirectories(folder.resolve(under)), "log", "");
+    List<InputFile> found = inputs.find(List.of(Files.writeString(path, text).toString()));
+    return Fingerprint.of(found, readers.with(options)).getFirst();
   }
 
   @Test

@@ -411,21 +411,20 @@ final class ImportsApi implements ApiHandler {
   }
 
   private CompletableFuture<ObjectNode> sentFiles(ApiRequest request) {
-    return onSentFiles(request, SentFiles::add).thenApply(_ -> Json.MAPPER.createObjectNode());
+    return onSentFiles(request, lifecycle::noteSent).thenApply(_ -> Json.MAPPER.createObjectNode());
   }
 
   private CompletableFuture<ObjectNode> findSentFiles(ApiRequest request) {
-    return onSentFiles(request, SentFiles::find)
+    return onSentFiles(request, lifecycle::hadAliases)
         .thenApply(found -> Json.MAPPER.createObjectNode().putPOJO("aliases", found));
   }
 
   private <T> CompletableFuture<T> onSentFiles(
-      ApiRequest request, BiFunction<SentFiles, List<String>, CompletableFuture<T>> action) {
+      ApiRequest request, BiFunction<TableName, List<String>, CompletableFuture<T>> action) {
     TableName table = TableName.parse(request.path().getFirst());
     request.access().require(Scope.WRITE, table);
     return loop.serve(() -> parseAliases(request.body()))
-        .thenCompose(
-            aliases -> lifecycle.sentFiles(table).thenCompose(sent -> action.apply(sent, aliases)));
+        .thenCompose(aliases -> action.apply(table, aliases));
   }
 
   private static List<String> parseAliases(byte[] body) {

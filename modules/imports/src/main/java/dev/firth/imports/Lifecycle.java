@@ -149,8 +149,19 @@ final class Lifecycle {
                                 .putPOJO("open", openOn(head))));
   }
 
-  CompletableFuture<SentFiles> sentFiles(TableName name) {
-    return tables.read(name).thenApply(loaded::sentTo);
+  CompletableFuture<Void> noteSent(TableName name, List<String> aliases) {
+    return tables.read(name).thenCompose(head -> loaded.sentTo(head).add(aliases));
+  }
+
+  /** Those of the aliases that a write or an import has left with the table. */
+  CompletableFuture<List<String>> hadAliases(TableName name, List<String> aliases) {
+    // No file has this path, so only the aliases count.
+    List<SourceFile> asked =
+        aliases.stream().map(one -> new SourceFile("/", "", List.of(one), List.of())).toList();
+    return tables
+        .read(name)
+        .thenCompose(head -> loaded.find(LoadedFiles.requireTable(head), asked))
+        .thenApply(had -> had.keySet().stream().map(aliases::get).toList());
   }
 
   /** Commits if the import is open. The caller has read the progress after the request came. */

@@ -83,11 +83,15 @@ final class LoadedFiles {
         .thenCompose(had -> addSent(had, files, requireNonNull(head.table())));
   }
 
-  SentFiles sentTo(Target head) {
+  static Target requireTable(Target head) {
     if (head.table() == null || head.reserved()) {
       throw new FirthException(ErrorCode.NOT_FOUND, "There is no table " + head.name());
     }
-    return new SentFiles(storage, head.table().ref().uuid());
+    return head;
+  }
+
+  SentFiles sentTo(Target head) {
+    return new SentFiles(storage, requireNonNull(requireTable(head).table()).ref().uuid());
   }
 
   private CompletableFuture<NavigableMap<Integer, Boolean>> addSent(

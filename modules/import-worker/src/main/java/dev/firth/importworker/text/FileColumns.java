@@ -30,9 +30,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.iceberg.util.DateTimeUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +58,7 @@ public final class FileColumns implements RowFeed.RowCheck {
   private final ReadOptions options;
   private final NameSpellings spellings;
   private final IdentityHashMap<Field, Map<String, Integer>> found = new IdentityHashMap<>();
-  private final Map<String, Boolean> skipped = new HashMap<>();
+  private final Map<String, Boolean> skipped = new ConcurrentHashMap<>();
   private final Set<String> empty = new LinkedHashSet<>();
   private final Map<Folder, String> periods = new HashMap<>();
 
@@ -167,6 +170,26 @@ public final class FileColumns implements RowFeed.RowCheck {
                     folder.group(2).equals(HIVE_NULL) ? null : unescape(folder.group(2))))
         .filter(folder -> !skips(folder.name()))
         .toList();
+  }
+
+  /** The same folders as the path spells them. */
+  public String folderText() {
+    return Inputs.COLUMN_FOLDER
+        .matcher(options.ignoreFolderColumns() ? "" : uri)
+        .results()
+        .filter(folder -> options.skipColumns().isEmpty() || !skips(unescape(folder.group(1))))
+        .map(MatchResult::group)
+        .collect(Collectors.joining());
+  }
+
+  /** The same file as releases up to 0.6.0 knew it: under all its folders, and without escapes. */
+  public FileColumns asFormerlyKnown() {
+    ReadOptions plain =
+        options
+            .with("ignore_folder_columns", false)
+            .with("skip_columns", null)
+            .with("quoting", requireNonNullElse(options.quoting(), ReadOptions.Quoting.CSV));
+    return new FileColumns(uri, plain, spellings);
   }
 
   /** The position of a folder's column in the table. */

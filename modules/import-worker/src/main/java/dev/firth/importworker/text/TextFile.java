@@ -150,7 +150,7 @@ public final class TextFile {
         : "";
   }
 
-  static boolean isGzip(byte[] start) {
+  public static boolean isGzip(byte[] start) {
     return start.length >= 2 && Arrays.equals(start, 0, 2, GZIP_MAGIC, 0, 2);
   }
 

@@ -1,0 +1,102 @@
+"""All three commands know a file in one way: each row loads once, or the command stops."""
+
+import gzip
+import os
+import random
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from dev_cluster import DevCluster
+
+COMMANDS = [["import"], ["import", "--new-files"], ["write"]]
+CHANGES = ["copy", "link", "symlink", "move", "touch", "grow", "shorten", "gzip", "crlf", "title"]
+OPTIONS = ["--allow-copies", "--again", "--skip-changed", "--append"]
+
+
+def text(rows: range, title: str = "", end: str = "\n") -> bytes:
+    lines = [*([title] if title else []), "robot,n", *(f"robot-{n % 7},{n}" for n in rows)]
+    return "".join(line + end for line in lines).encode()
+
+
+def change(how: str, old: Path, rows: range, new: Path) -> tuple[Path, range]:
+    """Makes another form of a file, and gives its path and rows."""
+    if how in ("grow", "title"):
+        rows = range(rows.start, rows.stop + 10)
+    elif how == "shorten":
+        rows = rows[: len(rows) // 2 + 1]
+    match how:
+        case "copy":
+            shutil.copy(old, new)
+        case "link":
+            os.link(old, new)
+        case "symlink":
+            new.symlink_to(old)
+        case "move":
+            shutil.copy2(old, new)
+            old.unlink()
+        case "touch":
+            os.utime(old, (1e9, 1e9 + rows.start))
+            return old, rows
+        case "gzip":
+            new.write_bytes(gzip.compress(text(rows)))
+        case _:
+            title = f"# exported as {new.name}" if how == "title" else ""
+            new.write_bytes(text(rows, title, "\r\n" if how == "crlf" else "\n"))
+    return new, rows
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(3))
+def test_nights_of_files_in_every_form(
+    cluster: DevCluster, table: str, tmp_path: Path, seed: int
+) -> None:
+    draw = random.Random(seed)
+    cluster.firth("table", "create", table, "robot string, n long", "--key=robot")
+    files: dict[Path, range] = {}
+    expected: set[int] = set()
+
+    for night, how in enumerate(draw.sample(CHANGES, len(CHANGES))):
+        folder = tmp_path / f"night-{night}"
+        folder.mkdir()
+        start = night * 100_000
+        rows = range(start, start + draw.choice([1, 5, 300, 7500, 30_000]))
+        (fresh := folder / "fresh.csv").write_bytes(text(rows))
+        command, *mode = draw.choice(COMMANDS)
+        cluster.firth(command, table, str(fresh), *mode)
+        files[fresh] = rows
+        expected.update(rows)
+
+        old = draw.choice([path for path in files if path.exists()])
+        other, rows = change(how, old, files[old], folder / "other.csv")
+        command, *mode = draw.choice(COMMANDS)
+        given = [other, *([old] if old.exists() and draw.random() < 0.3 else [])]
+        done = cluster.firth(command, table, *map(str, given), *mode, check=False)
+        if done.returncode:
+            assert any(option in done.stderr for option in OPTIONS), done.stderr
+        else:
+            expected.update(rows)
+
+    # A write is visible no later than one that follows it.
+    (last := tmp_path / "last.csv").write_bytes(text(range(-7, 0)))
+    cluster.firth("write", table, str(last))
+    expected.update(range(-7, 0))
+    assert sorted(cluster.read(table, len(expected))["n"].to_pylist()) == sorted(expected)
+
+
+@pytest.mark.parametrize("link", [os.link, os.symlink])
+def test_a_link_under_other_folder_values_is_never_left_out_in_silence(
+    cluster: DevCluster, table: str, tmp_path: Path, link: Callable[[Path, Path], None]
+) -> None:
+    days = [tmp_path / f"day={n}" for n in (1, 2)]
+    for day in days:
+        day.mkdir()
+    (days[0] / "a.csv").write_bytes(text(range(3)))
+    cluster.firth("import", table, str(tmp_path), "--new-files")
+    link(days[0] / "a.csv", days[1] / "a.csv")
+    for place in tmp_path, days[1]:
+        done = cluster.firth("import", table, str(place), "--new-files", check=False)
+        assert done.returncode == 1
+        assert "day=2" in done.stderr
