@@ -26,12 +26,9 @@ class InferenceTest {
       textBlock =
           """
           id/9007199254740993/1 | id long
-          id/9007199254740993/1.5 | id string
           id/1234567890123456789.0 | id string
           x/1000000000000000000.0/0.10000000000000001/1.000000000000000056e-01 | x double
-          x/0.5/0.12345678901234567890 | x string
           at/1700000000.1234563 | at string
-          at/1700000000.1234564/1700000000.1234567 | at string
           {"x": -0.38683176162103996} | x double
           n,code/1,A7/2,13 | n long, code string
           n/1/2/x/4 | n string
@@ -42,7 +39,7 @@ class InferenceTest {
           '#,name/1,a' | `#` long, name string
           [id],[name]/1,a | `[id]` long, `[name]` string
           {"id": 9007199254740993, "e": {}} | id long
-          {"id": 1, "a": [], "b": [null, {}], "c": {"d": null, "e": 1}, "f": "NA"} | id long, c struct<e: long>
+          {"id": 1, "a": [], "b": [null, {}], "c": {"d": null, "e": 1}, "f": "NA"} | id long, c struct<e long>
           id,a,b,c,d/1,,NA,\\N,"" | id long
           """)
   void columns(String content, String columns) throws IOException {
@@ -60,6 +57,9 @@ class InferenceTest {
           at,load/s,kg/1,2.5 | line 2: this looks like units or a second header, and its 's' would make column 'at' text. Give --skip-rows 1
           at,load/,kg/,Avg/2027-01-05,2.5 | Give --skip-rows 2
           _offset,b/1,x | '_offset'
+          id/9007199254740993/1.5 | line 3, column 'id': no long or double holds
+          x/0.5/0.25/0.473113964686997857 | line 4, column 'x': no long or double holds
+          n/1/2/3/12345678901234567890 | line 5, column 'n': no long or double holds
           '' | They have no bytes
           {"id": 9007199254740993}/{"id": 0.5} | holds both large integer and double
           {"a.b": 1, "a": {"b": 2}} | multiple fields for name a.b

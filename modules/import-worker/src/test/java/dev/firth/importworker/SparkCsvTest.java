@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.firth.importworker.text.ReadOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
@@ -14,6 +16,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Spark's default CSV gives the same rows as standard CSV, and neither is taken for the other. */
 class SparkCsvTest {
@@ -40,32 +44,35 @@ class SparkCsvTest {
     assertThat(sample(SPARKS, standard(notes), ReadOptions.NONE).rows(COLUMNS)).isEqualTo(rows);
   }
 
-  @Test
-  void theFirstEscapeMayComeLate() throws IOException {
-    List<String> notes = List.of("a,".repeat(300_000), "b,".repeat(300_000), "C:\\logs, old");
-
-    assertThat(sample(SPARKS, spark(notes), ReadOptions.NONE).rows(COLUMNS))
-        .isEqualTo(sample("", standard(notes), ReadOptions.NONE).rows(COLUMNS));
+  /** The proof may come after the first escape, and both beyond the sample or in another piece. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", SPARKS})
+  void aTextIsReadInTheOnlyWayInWhichItParses(String name) throws IOException {
+    for (int filler : new int[] {0, 40_000}) {
+      List<String> notes = new ArrayList<>(Collections.nCopies(filler, "a,".repeat(20)));
+      notes.add("C:\\\\logs, old");
+      notes.addAll(Collections.nCopies(filler, "b,".repeat(20)));
+      List<String> doubtful = List.copyOf(notes);
+      notes.add("5\" disk");
+      byte[] rows =
+          sample("", standard(notes), ReadOptions.NONE.with("quoting", "CSV")).rows(COLUMNS);
+      for (String text : List.of(spark(notes), standard(notes))) {
+        assertThat(sample(name, text, ReadOptions.NONE).rows(COLUMNS, 500_000)).isEqualTo(rows);
+      }
+      assertThatThrownBy(() -> sample(name, spark(doubtful), ReadOptions.NONE).rows(COLUMNS))
+          .hasMessageContaining("--quoting csv or --quoting backslash");
+    }
   }
 
-  @Test
-  void aGuessThatProvesWrongStopsTheReading() {
-    List<String> notes = List.of("\\\\,", "a,".repeat(300_000), "b,".repeat(300_000), "5\" disk");
-
-    assertThatThrownBy(() -> sample(SPARKS, standard(notes), ReadOptions.NONE).rows(COLUMNS))
-        .hasMessageContainingAll("line 5", "--quoting csv");
-  }
-
-  @Test
-  void underAnotherNameTheOptionIsAdvised() throws IOException {
-    assertThatThrownBy(
-            () -> sample("", spark(List.of("{\"a\":1}")), ReadOptions.NONE).rows(COLUMNS))
-        .hasMessageContaining("--quoting backslash");
-
-    Sample valid = sample("", spark(List.of("C:\\logs, old")), ReadOptions.NONE);
-    String json = "{\"id\":0,\"note\":\"C:\\\\\\\\logs, old\"}";
-    assertThat(valid.rows(COLUMNS)).isEqualTo(sample("", json, ReadOptions.NONE).rows(COLUMNS));
-    assertThat(valid.notes).singleElement().asString().contains("--quoting backslash");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{\"say\": \"a \\\"b\\\"\", \"in\": \"C:\\\\x\"}", "5\" pipe \\\\host 7\""})
+  void aCellThatIsNotInQuotesHasNoEscapes(String note) throws IOException {
+    byte[] rows = sample("", standard(List.of(note)), ReadOptions.NONE).rows(COLUMNS);
+    for (ReadOptions options : List.of(ReadOptions.NONE, BACKSLASH)) {
+      assertThat(sample(SPARKS, "id\tnote\n0\t" + note + "\n", options).rows(COLUMNS))
+          .isEqualTo(rows);
+    }
   }
 
   private static String spark(List<String> notes) {

@@ -83,9 +83,13 @@ final class SideFiles {
     return patterns.stream().anyMatch(pattern -> pattern.matches(uri, name));
   }
 
-  /** One that {@code --include} takes by its own name, and not just by its folder, is data. */
   private boolean isDocument(InputFile file) {
-    return DOCUMENT.matcher(nameOf(file)).find() && !matches(include, nameOf(file), nameOf(file));
+    return is(DOCUMENT, file);
+  }
+
+  /** One that {@code --include} takes by its own name, and not just by its folder, is data. */
+  private boolean is(Pattern kind, InputFile file) {
+    return kind.matcher(nameOf(file)).find() && !matches(include, nameOf(file), nameOf(file));
   }
 
   /** The data among a job's files. Descriptions count as data if there is nothing else. */
@@ -102,9 +106,8 @@ final class SideFiles {
               .formatted(documents.size(), documents.getFirst().uri()));
     }
     List<InputFile> rest = files.stream().filter(file -> !isDocument(file)).toList();
-    List<InputFile> doubtful =
-        rest.stream().filter(file -> DESCRIPTION.matcher(nameOf(file)).find()).toList();
-    if (include.isEmpty() && !doubtful.isEmpty() && doubtful.size() < rest.size()) {
+    List<InputFile> doubtful = rest.stream().filter(file -> is(DESCRIPTION, file)).toList();
+    if (!doubtful.isEmpty() && doubtful.size() < rest.size()) {
       throw new FirthException(
           ErrorCode.INVALID,
           "%s may describe the files beside it, and hold no rows. Leave it out with --exclude %s, or name the data with --include"

@@ -1,5 +1,6 @@
 package dev.firth.importworker.text;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.firth.importworker.text.ReadOptions.Quoting;
@@ -7,104 +8,131 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the CSV that Spark writes by default into standard CSV. Within quotes, Spark puts a
  * backslash before each quote and each backslash. Outside them it escapes nothing.
+ *
+ * <p>Unless the user says which it is, a text is read in the one way in which it parses.
  */
 final class BackslashEscapes extends InputStream {
-  /** Such as part-00000-JOB-c000.csv, or part-00000-JOB.c000.csv.gz in a partition's folder. */
-  private static final Pattern SPARK_FILE =
-      Pattern.compile("(^|/)part-\\d{5,}[^/]*c\\d{3,}\\.[^/]+$");
+  private static final int BLOCK_BYTES = 64 << 10;
 
-  /** What the text so far shows of its writer. */
-  enum Evidence {
-    NONE,
-
-    /** Every backslash and inner quote is written as Spark does. */
-    ESCAPES,
-
-    /** Quotes enclose a doubled quote, or a backslash that escapes nothing. */
-    STANDARD
+  /** Says how the whole text is read, or null if it parses both ways. */
+  interface Judge {
+    @Nullable Quoting quoting() throws IOException;
   }
 
   private enum State {
-    OUTSIDE,
+    CELL_START,
+    BARE,
     QUOTED,
     AFTER_BACKSLASH,
-    AFTER_CLOSING_QUOTE
+    AFTER_QUOTE
+  }
+
+  /** Follows a text's quotes in one of the two ways. */
+  private static final class Quotes {
+    final CsvSyntax syntax;
+    final boolean escapes;
+    State state = State.CELL_START;
+    boolean broken;
+
+    Quotes(CsvSyntax syntax, boolean escapes) {
+      this.syntax = syntax;
+      this.escapes = escapes;
+    }
+
+    boolean isOpen() {
+      return state == State.QUOTED || state == State.AFTER_BACKSLASH;
+    }
+
+    void take(byte b) {
+      if (state == State.QUOTED) {
+        state = b == '"' ? State.AFTER_QUOTE : b == '\\' && escapes ? State.AFTER_BACKSLASH : state;
+      } else if (state == State.AFTER_BACKSLASH) {
+        broken |= b != '"' && b != '\\';
+        state = State.QUOTED;
+      } else if (b == syntax.delimiter()
+          || b == '\n'
+          || b == '\r'
+          || (b < 0 && syntax.delimiter() > 127)) {
+        state = State.CELL_START;
+      } else if (state != State.BARE && !(b == ' ' && syntax.padded())) {
+        broken |= state == State.AFTER_QUOTE && (escapes || b != '"');
+        state = b == '"' ? State.QUOTED : State.BARE;
+      }
+    }
   }
 
   private final InputStream source;
-  private final boolean guessed;
-  private final byte[] in = new byte[64 << 10];
+  private final Quotes quotes;
+  private final @Nullable Judge judge;
+  private @Nullable Quoting quoting;
+  private final byte[] in = new byte[BLOCK_BYTES];
 
   /** A backslash may be held over from the last read. */
   private final byte[] out = new byte[in.length + 1];
 
   private int next;
   private int end;
-  private State state = State.OUTSIDE;
-  private boolean escapes;
-  private boolean standard;
-  private long line = 1;
-
-  /** If the dialect was {@code guessed}, a text that turns out to have both kinds is refused. */
-  BackslashEscapes(InputStream source, boolean guessed) {
-    this.source = source;
-    this.guessed = guessed;
-  }
 
   /**
-   * What the user has said, or else {@link Quoting#BACKSLASH} for a file that Spark has named and
-   * whose sample does not show that it was told to write standard CSV.
+   * The judge is asked at the first escape, and is null if the user has said that there are such.
    */
-  static @Nullable Quoting quotingOf(String uri, TextHead head, ReadOptions options) {
-    if (options.quoting() == Quoting.BACKSLASH && !isBytewise(head)) {
-      throw new BadLine(1, "--quoting backslash needs UTF-8, or an encoding of one byte");
+  BackslashEscapes(InputStream source, CsvSyntax syntax, @Nullable Judge judge) {
+    this.source = source;
+    this.quotes = new Quotes(syntax, true);
+    this.judge = judge;
+    this.quoting = syntax.quoting();
+  }
+
+  /** The only way in which a text parses, as far as it is read. Null if there are two. */
+  static @Nullable Quoting judge(InputStream text, CsvSyntax syntax, boolean whole)
+      throws IOException {
+    Quotes standard = new Quotes(syntax, false);
+    Quotes spark = new Quotes(syntax, true);
+    // The block after a proof is read too, since a stray quote is only a hint.
+    for (int afterProof = 0;
+        !spark.broken && afterProof < 2;
+        afterProof += standard.broken ? 1 : 0) {
+      byte[] block = text.readNBytes(BLOCK_BYTES);
+      for (byte b : block) {
+        standard.broken |= b == '"' && standard.state == State.BARE && spark.isOpen();
+        standard.take(b);
+        spark.take(b);
+      }
+      if (block.length == 0) {
+        spark.broken |= whole && spark.isOpen() && !standard.isOpen() && !standard.broken;
+        standard.broken |= whole && standard.isOpen() && !spark.isOpen();
+        break;
+      }
     }
-    return options.quoting() == null
-            && SPARK_FILE.matcher(uri).find()
-            && isBytewise(head)
-            && evidenceIn(head.sample()) != Evidence.STANDARD
-        ? Quoting.BACKSLASH
-        : options.quoting();
+    return spark.broken ? Quoting.CSV : standard.broken ? Quoting.BACKSLASH : null;
   }
 
-  /** In other encodings, a backslash's byte can be part of another character. */
-  private static boolean isBytewise(TextHead head) {
-    return head.charset().equals(UTF_8)
-        || (head.charset().canEncode() && head.charset().newEncoder().maxBytesPerChar() == 1);
-  }
-
-  static Evidence evidenceIn(String text) {
-    if (text.indexOf('"') < 0) {
-      return Evidence.NONE;
-    }
-    BackslashEscapes reading = over(text);
-    reading.rest();
-    if (reading.standard) {
-      return Evidence.STANDARD;
-    }
-    return reading.escapes ? Evidence.ESCAPES : Evidence.NONE;
-  }
-
-  static String toStandard(String text) {
-    return text.indexOf('\\') < 0 ? text : over(text).rest();
-  }
-
-  private static BackslashEscapes over(String text) {
-    return new BackslashEscapes(new ByteArrayInputStream(text.getBytes(UTF_8)), false);
-  }
-
-  private String rest() {
+  /** Whether a text's head parses only with escapes. */
+  static boolean areIn(TextHead head, CsvSyntax syntax) {
     try {
-      return new String(readAllBytes(), UTF_8);
+      return head.sample().contains("\\\"")
+          && head.isBytewise()
+          && judge(bytes(head.sample()), syntax, head.whole()) == Quoting.BACKSLASH;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  static String toStandard(String text, CsvSyntax syntax) {
+    try {
+      return new String(new BackslashEscapes(bytes(text), syntax, null).readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static InputStream bytes(String text) {
+    return new ByteArrayInputStream(text.getBytes(UTF_8));
   }
 
   @Override
@@ -134,44 +162,38 @@ final class BackslashEscapes extends InputStream {
       if (count < 0) {
         return false;
       }
+      // Without quotes, only the last cell's start matters. A string's search is the fastest.
+      boolean plain = !quotes.isOpen() && new String(in, 0, count, ISO_8859_1).indexOf('"') < 0;
       next = 0;
-      end = 0;
-      for (int i = 0; i < count; i++) {
+      end = quoting == Quoting.CSV ? count : plain ? Math.max(0, count - 64) : 0;
+      System.arraycopy(in, 0, out, 0, end);
+      quotes.state = end > 0 ? State.BARE : quotes.state;
+      for (int i = end; i < count; i++) {
         take(in[i]);
       }
     }
     return true;
   }
 
-  private void take(byte b) {
-    line += b == '\n' ? 1 : 0;
-    if (state == State.QUOTED && b == '\\') {
-      state = State.AFTER_BACKSLASH;
-      return;
-    } else if (state == State.AFTER_BACKSLASH) {
-      note(b == '"' || b == '\\');
-      if (b != '\\') {
-        out[end++] = b == '"' ? b : (byte) '\\';
-      }
-      state = State.QUOTED;
-    } else if (b == '"') {
-      if (state == State.AFTER_CLOSING_QUOTE) {
-        note(false);
-      }
-      state = state == State.QUOTED ? State.AFTER_CLOSING_QUOTE : State.QUOTED;
-    } else if (state == State.AFTER_CLOSING_QUOTE) {
-      state = State.OUTSIDE;
+  private void take(byte b) throws IOException {
+    boolean escaped = quotes.state == State.AFTER_BACKSLASH;
+    if (quoting != Quoting.CSV) {
+      quotes.take(b);
     }
-    out[end++] = b;
-  }
-
-  private void note(boolean escape) {
-    escapes |= escape;
-    standard |= !escape;
-    if (guessed && escapes && standard) {
+    if (judge != null && quoting == null && (quotes.broken || escaped)) {
+      quoting = quotes.broken ? Quoting.CSV : judge.quoting();
+      quotes.state = quoting == Quoting.CSV ? State.BARE : quotes.state;
+    }
+    if (judge != null
+        && (quoting == null ? escaped : quoting == Quoting.BACKSLASH && quotes.broken)) {
       throw new BadLine(
-          line,
-          "some backslashes look like Spark's escapes, but other cells like standard CSV. Give --quoting csv or --quoting backslash");
+          0,
+          "here or a little later, backslashes within quotes could be plain text, or escapes such as Spark writes. Give --quoting csv or --quoting backslash");
+    } else if (escaped && (quoting == Quoting.CSV || b != '\\')) {
+      out[end++] = quoting != Quoting.CSV && b == '"' ? b : (byte) '\\';
+    }
+    if (quotes.state != State.AFTER_BACKSLASH) {
+      out[end++] = b;
     }
   }
 }

@@ -77,7 +77,7 @@ final class CsvColumns {
     for (int record = 0; record < batch.records(); record++) {
       int cell = batch.firstCell(record);
       int end = batch.firstCell(record + 1);
-      if (end - cell != columns.length || mayBeHeader(end - 1) || startsWithMark(cell)) {
+      if (end - cell != columns.length || mayBeHeader(cell, end) || startsWithMark(cell)) {
         return false;
       }
       while (batch.length(cell) == 0 || (text[batch.start(cell)] & 0xFF) <= ' ') {
@@ -101,12 +101,17 @@ final class CsvColumns {
         && batch.text().getPrefix(batch.start(cell), 3) == BYTE_ORDER_MARK;
   }
 
-  private boolean mayBeHeader(int lastCell) {
-    int length = batch.length(lastCell);
-    return rows.header().mayEndWithCellOf(length)
-        && rows.header().hasCell(columns.length - 1, batch.chars(lastCell), 0, length)
-        && rows.header()
-            .hasCell(columns.length - 2, batch.chars(lastCell - 1), 0, batch.length(lastCell - 1));
+  /** A column of any other type than text refuses a name by itself. */
+  private boolean mayBeHeader(int first, int end) {
+    int names = 0;
+    for (int cell = first; rows.header().allText && cell < end; cell++) {
+      int length = batch.length(cell);
+      names +=
+          length > 0 && rows.header().mayBeName(batch.text().array()[batch.start(cell)], length)
+              ? 1
+              : 0;
+    }
+    return names >= Math.max(1, Math.min(columns.length - 1, Math.max(2, columns.length / 2)));
   }
 
   private boolean encode() {

@@ -49,8 +49,7 @@ final class CsvDialect implements Dialect {
     this.head = head;
     this.file = file;
     this.options = file.options();
-    this.syntax =
-        CsvSyntax.detect(head, options, BackslashEscapes.quotingOf(file.uri(), head, options));
+    this.syntax = CsvSyntax.detect(head, options);
     List<CsvRecord> records =
         syntax.records(head.sample(), head.whole()).limit(PROBE_RECORDS).toList();
     if (options.noHeader() || records.isEmpty()) {
@@ -279,9 +278,18 @@ final class CsvDialect implements Dialect {
   }
 
   private InputStream open(Body body) throws IOException {
-    return syntax.quoting() == ReadOptions.Quoting.BACKSLASH
-        ? new BackslashEscapes(body.open(), options.quoting() == null)
-        : body.open();
+    if (options.quoting() == ReadOptions.Quoting.BACKSLASH) {
+      return new BackslashEscapes(body.open(), syntax, null);
+    } else if (options.quoting() != null || !head.isBytewise()) {
+      return body.open();
+    }
+    BackslashEscapes.Judge judge =
+        () -> {
+          try (InputStream all = body.openWhole()) {
+            return BackslashEscapes.judge(all, syntax, true);
+          }
+        };
+    return new BackslashEscapes(body.open(), syntax, judge);
   }
 
   private CsvRows cells(Field row, CsvLayout layout, CellText text) {
@@ -293,7 +301,7 @@ final class CsvDialect implements Dialect {
           Arrays.stream(layout.columns()).map(f -> f == null ? "" : f.name).toList();
       new CsvInference(soundRows(), options, syntax.delimiter()).requireNoLists(names, types);
     }
-    CsvRows cells = new CsvRows(row, layout, spelling, text, options, syntax);
+    CsvRows cells = new CsvRows(row, layout, spelling, text, file, syntax);
     if (header != null) {
       cells.refuseRepeatsOf(header.record().getFields());
     }
@@ -335,7 +343,7 @@ final class CsvDialect implements Dialect {
     CsvRows cells = first;
     CsvReplay held = null;
     for (CsvReplay _ : syntax.reader().build(record, content)) {
-      if (!record.into(cells).isRow()) {
+      if (!record.into(cells).takeAsRow()) {
         continue;
       }
       if (held != null) {
@@ -416,14 +424,12 @@ final class CsvDialect implements Dialect {
   private BadLine malformed(long line, CsvParseException e) {
     // The parser wraps what its input throws. That is about the whole file, and not one bad row.
     if (e.getCause() instanceof BadLine ofInput) {
-      throw ofInput;
+      throw new BadLine(line, ofInput.problem());
     }
     String problem = String.valueOf((e.getCause() == null ? e : e.getCause()).getMessage());
     String hint = syntax.mayLackQuoting() ? " (if quotes are plain text, give --quoting none)" : "";
-    if (syntax.quoting() == null) {
+    if (options.quoting() == null) {
       hint += " (if backslashes escape quotes, as Spark's do, give --quoting backslash)";
-    } else if (options.quoting() == null) {
-      hint += " (if backslashes are plain text, give --quoting csv)";
     }
     return new BadLine(
         line, "malformed CSV: " + problem.replaceAll(" (in|at|\\().*line.*", "") + hint);
@@ -440,14 +446,10 @@ final class CsvDialect implements Dialect {
                   header.titles().size(),
                   BadValue.shorten(header.titles().getFirst().getField(0))));
     }
-    if (options.quoting() == null
-        && head.sample().indexOf('\\') >= 0
-        && BackslashEscapes.evidenceIn(head.sample()) == BackslashEscapes.Evidence.ESCAPES) {
+    if (options.quoting() == null && syntax.quoting() != null) {
       notes.add(
           head.name()
-              + (syntax.quoting() == null
-                  ? ": backslashes within quotes are kept as they are. If they are escapes, as Spark's are, give --quoting backslash"
-                  : ": backslashes within quotes are read as Spark's escapes. If they are plain text, give --quoting csv"));
+              + ": it is CSV only if backslashes within quotes are escapes, as Spark's are, and is read so");
     }
     return notes;
   }

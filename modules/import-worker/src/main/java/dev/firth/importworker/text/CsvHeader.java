@@ -19,6 +19,8 @@ record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
   static final String REPEATED =
       "this repeats the header. Import files that were joined as they were before";
 
+  static final String ANOTHER =
+      "this looks like another header, whose rows would fill the wrong columns";
   private static final Pattern NUMBER = Pattern.compile("[-+]?\\d+(\\.\\d+)?([eE][-+]?\\d+)?");
   private static final Pattern SPACES = Pattern.compile("\\s+");
 
@@ -52,8 +54,7 @@ record CsvHeader(List<CsvRecord> titles, CsvRecord record) {
     long named = cells.stream().filter(cell -> !cell.isEmpty() && own.contains(cell)).count();
     if (named >= Math.max(2, cells.size() / 2)
         && !String.join("\n", cells).endsWith(String.join("\n", own))) {
-      throw new BadLine(
-          line, "this looks like another header, whose rows would fill the wrong columns");
+      throw new BadLine(line, ANOTHER);
     }
   }
 

@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import dev.firth.importworker.schema.Widening;
 import dev.firth.importworker.text.ReadOptions.DecimalMark;
 import dev.firth.rowformat.BadValue;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -51,14 +52,33 @@ final class CsvInference {
 
   Type numberType(int column, String name, Spelling spelling) {
     Type type = Widening.NOTHING;
+    List<CsvRecord> tooLong = new ArrayList<>();
     for (CsvRecord row : rows) {
       if (hasValue(row, column)) {
         try {
-          type = Widening.merge(type, numberType(row.getField(column), name, spelling), name, true);
+          Type wider =
+              Widening.merge(type, numberType(row.getField(column), name, spelling), name, true);
+          if (wider.equals(Types.StringType.get())) {
+            tooLong.add(row);
+          } else {
+            type = wider;
+          }
         } catch (BadValue bad) {
           throw new BadLine(row.getStartingLineNumber(), bad);
         }
       }
+    }
+    // Where such numbers are the rule, they are codes or exact decimals, which text keeps.
+    if (type.equals(Widening.NOTHING)
+        || tooLong.size() > Math.max(1, values(rows, column).count() / 3)) {
+      return Types.StringType.get();
+    } else if (!tooLong.isEmpty()) {
+      throw new BadLine(
+          tooLong.getFirst().getStartingLineNumber(),
+          new BadValue(
+              name,
+              "no long or double holds both '%s' and the other numbers exactly. Choose a double, a decimal or a string with --schema, or by adding the column"
+                  .formatted(BadValue.shorten(tooLong.getFirst().getField(column)))));
     }
     if (options.decimalMark() == null
         && spelling.mark() != DecimalMark.COMMA

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOException> {
   private final Field row;
+  private final FileColumns file;
   private final ReadOptions options;
   private final @Nullable Field[] columns;
   private final BitSet skipped;
@@ -82,6 +83,10 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   private boolean startsWithMark;
   private RepeatedHeader header = RepeatedHeader.NEVER;
   private boolean likeHeader;
+
+  /** Those of the header's names that the record has, in any cell. */
+  private final BitSet named = new BitSet();
+
   private boolean plain;
   private long line = 1;
 
@@ -99,10 +104,11 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
       CsvLayout layout,
       Spelling spelling,
       CellText cellText,
-      ReadOptions options,
+      FileColumns file,
       CsvSyntax syntax) {
     this.row = row;
-    this.options = options;
+    this.file = file;
+    this.options = file.options();
     this.columns = layout.columns();
     this.skipped = layout.skipped();
     this.unknown = layout.unknown();
@@ -161,7 +167,9 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   }
 
   void refuseRepeatsOf(List<String> names) {
-    header = RepeatedHeader.of(names, cellText);
+    boolean allText =
+        Arrays.stream(columns).allMatch(one -> one == null || one.kind == Kind.STRING);
+    header = RepeatedHeader.of(names, cellText, allText);
   }
 
   RepeatedHeader header() {
@@ -228,7 +236,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
   /** Adds the record if it is a row. A bad one is set aside if it may be, and else thrown. */
   void addTo(RowFeed feed) throws IOException {
     try {
-      if (isRow()) {
+      if (takeAsRow()) {
         feed.add(this);
       }
     } catch (BadValue bad) {
@@ -248,6 +256,14 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     rejected = lines;
   }
 
+  /** As {@link #isRow}, and counts a record that is left out for being empty. */
+  boolean takeAsRow() {
+    if (!isRow() && line > headerLine && cells > 1) {
+      file.leaveOutEmptyRow();
+    }
+    return isRow();
+  }
+
   boolean isRow() {
     return line > headerLine && (!blank || holed || (hasQuotedCell && cells >= width));
   }
@@ -262,6 +278,9 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
       throw new BadValue(row, "it has %d cell(s), and %d are expected".formatted(cells, width));
     } else if (likeHeader) {
       throw new BadValue(row, CsvHeader.REPEATED);
+    } else if (named.cardinality() >= Math.max(2, cells / 2)) {
+      throw new BadLine(
+          line, CsvHeader.ANOTHER + ". If it is a row, give --no-header --skip-rows 1");
     } else if (startsWithMark) {
       throw new BadValue(row, "it starts with a byte-order mark, as where files were joined");
     } else if (unknown.containsKey(strayCell)) {
@@ -309,6 +328,7 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
     holed = false;
     lineEnds = 0;
     likeHeader = true;
+    named.clear();
     plain = !lacksRequiredColumn;
     problem = null;
     joinedLines.beginRecord();
@@ -331,6 +351,9 @@ final class CsvRows extends CsvHandler<CsvRows> implements TextRows.Encoder<IOEx
       lineEnds += lineEnds(buffer, offset, offset + length);
     }
     likeHeader = likeHeader && header.hasCell(cell, buffer, offset, offset + length);
+    if (length > 0 && header.mayBeName(buffer[offset], length)) {
+      header.addName(buffer, offset, length, named);
+    }
     Field field = cell < wantedCells ? columns[cell] : null;
     if (field != null && literal && length > 0 && buffer[offset] > ' ') {
       blank = false;

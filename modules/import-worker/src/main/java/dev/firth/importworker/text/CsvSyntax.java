@@ -1,8 +1,5 @@
 package dev.firth.importworker.text;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -10,6 +7,7 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import dev.firth.importworker.text.ReadOptions.Quoting;
 import java.io.StringReader;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -28,28 +26,34 @@ record CsvSyntax(char delimiter, boolean padded, @Nullable Quoting quoting) {
   private static final char NO_QUOTE = Character.MAX_LOW_SURROGATE;
 
   private static final String DELIMITERS = ",;\t|";
-  private static final int JUDGED_RECORDS = 100;
+  private static final int JUDGED_LINES = 100;
   private static final int SEARCHED_CHARS = 64 << 10;
 
-  /** How many records have the commonest number of cells, and that number. */
-  private record Fit(CsvSyntax syntax, long records, int width) {}
+  /** How many lines lie in records of the commonest number of cells, and that number. */
+  private record Fit(CsvSyntax syntax, long lines, int width) {}
 
   private static final Comparator<Fit> BETTER =
-      Comparator.comparingLong(Fit::records).thenComparingInt(Fit::width);
+      Comparator.comparingLong(Fit::lines).thenComparingInt(Fit::width);
 
-  /** The one delimiter that cuts the most records into the same number of cells. */
-  static CsvSyntax detect(TextHead head, ReadOptions options, @Nullable Quoting quoting) {
+  /**
+   * The one delimiter that cuts the most lines into the same number of cells. Records would be no
+   * measure, since a wrong delimiter makes one of each line within quotes.
+   */
+  static CsvSyntax detect(TextHead head, ReadOptions options) {
+    if (options.quoting() == Quoting.BACKSLASH && !head.isBytewise()) {
+      throw new BadLine(1, "--quoting backslash needs UTF-8, or an encoding of one byte");
+    }
     String candidates = options.delimiter() == null ? DELIMITERS : options.delimiter().toString();
     int searched = Math.min(head.sample().length(), SEARCHED_CHARS);
     List<Fit> fits =
         candidates
             .chars()
             .filter(c -> c == candidates.charAt(0) || head.sample().indexOf(c, 0, searched) >= 0)
-            .mapToObj(c -> fit((char) c, quoting, head))
+            .mapToObj(c -> fit((char) c, options.quoting(), head))
             .sorted(BETTER.reversed())
             .toList();
     Fit best = fits.getFirst();
-    if (best.records() > 0 && fits.size() > 1 && best.records() == fits.get(1).records()) {
+    if (best.lines() > 0 && fits.size() > 1 && best.lines() == fits.get(1).lines()) {
       throw new BadLine(
           1,
           "cells could be separated by '%s' or by '%s'. Say which with --delimiter"
@@ -96,7 +100,9 @@ record CsvSyntax(char delimiter, boolean padded, @Nullable Quoting quoting) {
   }
 
   private String standard(String text) {
-    return quoting == Quoting.BACKSLASH ? BackslashEscapes.toStandard(text) : text;
+    return quoting == Quoting.BACKSLASH && text.contains("\\")
+        ? BackslashEscapes.toStandard(text, this)
+        : text;
   }
 
   /** Unless the text is whole, its last record is left out. */
@@ -134,15 +140,29 @@ record CsvSyntax(char delimiter, boolean padded, @Nullable Quoting quoting) {
     return filled;
   }
 
-  private static Fit fit(char delimiter, @Nullable Quoting quoting, TextHead head) {
+  private static Fit fit(char delimiter, @Nullable Quoting given, TextHead head) {
+    Quoting quoting =
+        given == null && BackslashEscapes.areIn(head, new CsvSyntax(delimiter, false, null))
+            ? Quoting.BACKSLASH
+            : given;
     List<CsvRecord> loosely =
         new CsvSyntax(delimiter, true, quoting)
             .records(head.sample(), head.whole())
-            .limit(JUDGED_RECORDS)
+            .limit(JUDGED_LINES)
             .toList();
     CsvSyntax syntax = new CsvSyntax(delimiter, isPadded(delimiter, loosely, head), quoting);
-    Map<Integer, Long> widths =
-        loosely.stream().collect(groupingBy(CsvRecord::getFieldCount, counting()));
+    Map<Integer, Long> widths = new HashMap<>();
+    long left = JUDGED_LINES;
+    for (CsvRecord record : loosely) {
+      long lines =
+          String.join(",", record.getFields())
+              .lines()
+              .filter(one -> !one.isBlank())
+              .limit(left)
+              .count();
+      widths.merge(record.getFieldCount(), lines, Long::sum);
+      left -= lines;
+    }
     return widths.entrySet().stream()
         .filter(width -> width.getKey() > 1)
         .map(width -> new Fit(syntax, width.getValue(), width.getKey()))

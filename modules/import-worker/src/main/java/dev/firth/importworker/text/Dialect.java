@@ -14,6 +14,11 @@ interface Dialect {
   interface Body {
     InputStream open() throws IOException;
 
+    /** All of the text that the run is part of, or nothing if that cannot be read again. */
+    default InputStream openWhole() throws IOException {
+      return InputStream.nullInputStream();
+    }
+
     /** Whether the run begins where the text does. */
     boolean isFirst();
 

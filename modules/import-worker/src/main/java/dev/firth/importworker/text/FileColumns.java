@@ -36,6 +36,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.util.DateTimeUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,8 @@ public final class FileColumns implements RowFeed.RowCheck {
   /** Whether a row has had the folders' values. */
   private boolean agreed;
 
+  private long emptyRows;
+
   /** A folder's value in the row format, or null if it stands for none or for a period. */
   private record Repeated(Folder folder, @Nullable ByteBuffer value) {}
 
@@ -81,10 +84,6 @@ public final class FileColumns implements RowFeed.RowCheck {
     this.uri = uri;
     this.options = options;
     this.spellings = spellings;
-  }
-
-  String uri() {
-    return uri;
   }
 
   public ReadOptions options() {
@@ -139,8 +138,17 @@ public final class FileColumns implements RowFeed.RowCheck {
     empty.add(path);
   }
 
+  void leaveOutEmptyRow() {
+    emptyRows++;
+  }
+
+  /** What has been left out so far. */
   public List<String> notes() {
-    return empty.stream().filter(spellings::noteEmpty).map(FileColumns::noteOnEmpty).toList();
+    return Stream.concat(
+            empty.stream().filter(spellings::noteEmpty).map(FileColumns::noteOnEmpty),
+            Stream.of("%s: left out %d row(s) whose cells are all empty".formatted(uri, emptyRows))
+                .filter(_ -> emptyRows > 0))
+        .toList();
   }
 
   public static String noteOnEmpty(String path) {

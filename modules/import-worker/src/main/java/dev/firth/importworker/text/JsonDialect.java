@@ -225,11 +225,14 @@ final class JsonDialect implements Dialect {
       return;
     }
     CellText text = CellText.of(head.charset(), ',');
-    long number = 0;
-    try (BufferedReader lines = new BufferedReader(text.reader(body.open()))) {
-      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-        number++;
-
+    long last = 0;
+    try (BufferedReader content = new BufferedReader(text.reader(body.open()))) {
+      JsonLines lines = new JsonLines(content, JSON, !body.canReopen());
+      for (String line = lines.next(); line != null; line = lines.next()) {
+        long number = last + 1;
+        last += line.indexOf('\n') < 0 ? 1 : line.split("\n", -1).length;
+        // A node takes each misfit as one line.
+        line = passesMisfits(feed) ? line.replace('\n', '\r') : line;
         String decoded;
         try {
           decoded = text.string(feed.row(), line.toCharArray(), 0, line.length());
@@ -245,7 +248,7 @@ final class JsonDialect implements Dialect {
         readLine(decoded, number, adding, rejected);
       }
     } catch (CharacterCodingException _) {
-      throw BadLine.undecodable(number + 1, head.charset());
+      throw BadLine.undecodable(last + 1, head.charset());
     }
   }
 

@@ -235,6 +235,11 @@ public final class TextFile {
     }
 
     @Override
+    public InputStream openWhole() throws IOException {
+      return head.open(content(inputs.open(file.whole())));
+    }
+
+    @Override
     public boolean isFirst() {
       return range.start() == 0;
     }

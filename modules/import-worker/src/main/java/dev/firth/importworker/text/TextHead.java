@@ -134,6 +134,12 @@ record TextHead(
     }
   }
 
+  /** In other encodings, a backslash's byte can be part of another character. */
+  boolean isBytewise() {
+    return charset.equals(UTF_8)
+        || (charset.canEncode() && charset.newEncoder().maxBytesPerChar() == 1);
+  }
+
   /** JSON starts with an object or an array. A CSV header may start with a name in brackets. */
   boolean isJson() {
     return JSON_START.matcher(sample).lookingAt();

@@ -1,0 +1,89 @@
+package dev.firth.importworker.text;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lines of JSON that mostly has a row on each. A row that is wrapped comes as one, and so does
+ * a bad line with the indented ones below it, so that no object within a row passes for a row.
+ */
+final class JsonLines {
+  private final BufferedReader in;
+  private final JsonFactory json;
+  private final boolean live;
+  private final Deque<String> ahead = new ArrayDeque<>();
+
+  /** If the text is {@code live}, a bad line must not hold back the row after it. */
+  JsonLines(BufferedReader in, JsonFactory json, boolean live) {
+    this.in = in;
+    this.json = json;
+    this.live = live;
+  }
+
+  @Nullable String next() throws IOException {
+    String first = line();
+    if (first == null
+        || !first.stripLeading().startsWith("{")
+        || first.stripTrailing().endsWith("}")) {
+      return first;
+    }
+    List<String> lines = new ArrayList<>(List.of(first));
+    try (JsonParser row = json.createParser(readingOn(lines))) {
+      row.nextToken();
+      row.skipChildren();
+    } catch (JsonProcessingException _) {
+      while (lines.size() > 1) {
+        ahead.addFirst(lines.removeLast());
+      }
+      while (addIf(line -> indent(line) > indent(first), lines)) {
+        // It lies within the bad row.
+      }
+    }
+    return String.join("\n", lines);
+  }
+
+  private @Nullable String line() throws IOException {
+    return ahead.isEmpty() ? in.readLine() : ahead.removeFirst();
+  }
+
+  private boolean addIf(Predicate<String> belongs, List<String> lines) throws IOException {
+    String line = line();
+    if (line != null && !belongs.test(line)) {
+      ahead.addFirst(line);
+      return false;
+    }
+    return line != null && lines.add(line);
+  }
+
+  private static int indent(String line) {
+    return line.length() - line.stripLeading().length();
+  }
+
+  /** The first of the lines, and then as many more as are asked for, which it adds to them. */
+  private Reader readingOn(List<String> lines) {
+    return new StringReader("") {
+      private Reader last = new StringReader(lines.getFirst() + "\n");
+
+      @Override
+      public int read(char[] target, int from, int length) throws IOException {
+        int count = last.read(target, from, length);
+        if (count < 0 && addIf(line -> !(live && line.startsWith("{")), lines)) {
+          last = new StringReader(lines.getLast() + "\n");
+          return last.read(target, from, length);
+        }
+        return count;
+      }
+    };
+  }
+}
