@@ -583,7 +583,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Table"]
     post:
       operationId: findSentFiles
-      summary: Which of some aliases sent-files has noted. Needs the scope write.
+      summary: Which of some aliases sent-files has noted, or an import has left. Needs the scope write.
       requestBody:
         required: true
         content:
@@ -595,7 +595,7 @@ paths:
                 aliases: { type: array, maxItems: 1000, items: { type: string } }
       responses:
         "200":
-          description: Those that were noted
+          description: Those that the table has had
           content:
             application/json:
               schema: { type: object, properties: { aliases: { type: array, items: { type: string } } } }

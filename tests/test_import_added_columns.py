@@ -167,3 +167,18 @@ def test_both_commands_take_former_names_and_wider_types(
     rows = cluster.read(table, 3).sort_by("n").to_pydict()
     assert (rows["distance"], rows["depot"]) == ([0.5, 1.5, 0.1], ["north"] * 3)
     assert "km" not in rows
+
+
+def test_a_key_beyond_the_sample_gets_its_column(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    for night, (command, *options) in enumerate(
+        [["import", "--key=n", ADD], ["import", "--new-files"], ["write"]]
+    ):
+        rows = [f'{{"n": {night}, "pad": "{"x" * 1000}"}}'] * 1200
+        (file := tmp_path / f"{night}.json").write_text(
+            "\n".join([*rows, f'{{"n": 9, "late{night}": 0.5}}'])
+        )
+        cluster.firth(command, table, str(file), *options)
+    assert types(cluster, table, "late0", "late1", "late2") == ["double"] * 3
+    assert cluster.read(table, 3603).num_rows == 3603

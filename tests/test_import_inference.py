@@ -114,7 +114,7 @@ def test_any_file_of_a_night_may_have_the_first_fractions(
     (tmp_path / "first.csv").write_text("n,slip\n-1,\n")
     cluster.firth("import", table, str(tmp_path), "--new-files")
     for n in range(40):
-        again = "n,slip\n" if n == 3 else ""
+        again = "n,slip\n" if n == 0 else ""
         (tmp_path / f"{n:02}.csv").write_text(f"n,slip\n{n},{0.25 if n == 37 else 0}\n{again}")
     cluster.firth("import", table, str(tmp_path), "--new-files", "--max-bad-rows=1")
     assert sum(cluster.read(table, 41)["slip"].drop_null().to_pylist()) == 0.25

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.BulkImport;
 import dev.firth.client.FirthClient;
 import dev.firth.client.ImportStatus;
-import dev.firth.imports.Imports;
 import dev.firth.importworker.Job;
 import dev.firth.importworker.Load;
 import dev.firth.importworker.Planner;
@@ -53,8 +52,7 @@ final class ImportCommand implements Callable<Integer> {
       Planner planner = new Planner(client, stores, access::note);
       Optional<Planner.Planned> planned = planner.plan(wanted);
       ImportStatus last = null;
-      int plansLeft =
-          wanted.load().mode() == Load.Mode.NEW_FILES && wanted.id() == null ? REPLANS : 0;
+      int plansLeft = REPLANS;
       while (planned.isPresent()) {
         if (last != null) {
           access.note(ImportText.describe(last));
@@ -64,8 +62,10 @@ final class ImportCommand implements Callable<Integer> {
         try {
           last = finish(client, stores, id, wanted.load());
         } catch (IOException | RuntimeException e) {
-          // Only a new plan can tell whether an import that came between had the same rows.
-          again = e instanceof FirthException no && Imports.saysHadByAlias(no) && plansLeft-- > 0;
+          again =
+              e instanceof FirthException no
+                  && plansLeft-- > 0
+                  && planner.mayPlanAgain(wanted, id, no);
           if (!again) {
             access.note(
                 "Import %1$s stopped. Run this again to resume it, or give it up: firth import abort %1$s"

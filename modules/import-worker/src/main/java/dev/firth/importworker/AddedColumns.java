@@ -57,13 +57,16 @@ final class AddedColumns {
       FirthClient client,
       ExistingTable table,
       List<InputFile> files,
-      Readers readers,
+      Inference inference,
       Consumer<String> notes)
       throws IOException {
+    Readers readers = inference.readers();
     for (int tries = 1; ; tries++) {
       ExistingTable now = tries == 1 ? table : ExistingTable.load(client, table.name());
       AddedColumns columns = new AddedColumns(client, now);
-      if (!now.mayGrow() || !columns.plan(files, readers.with(now.tell(readers.options())))) {
+      if (!now.mayGrow()
+          || !columns.plan(
+              files, readers.with(now.tell(readers.options())), inference.thorough())) {
         return tries > 1;
       }
       try {
@@ -83,8 +86,9 @@ final class AddedColumns {
     }
   }
 
-  private boolean plan(List<InputFile> files, Readers readers) throws IOException {
-    Inference inference = new Inference(readers);
+  private boolean plan(List<InputFile> files, Readers readers, boolean thorough)
+      throws IOException {
+    Inference inference = new Inference(readers, thorough);
     List<String> columns = EmptyFields.columnsOf(table.schema());
     List<String> awaited =
         empty.after().keySet().stream()

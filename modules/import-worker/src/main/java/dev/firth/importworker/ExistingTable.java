@@ -13,9 +13,9 @@ import dev.firth.rows.WriteRules;
 import dev.firth.tables.ImportTables;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import java.util.Map;
+import dev.firth.wire.TableName;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
@@ -28,7 +28,12 @@ import org.apache.iceberg.types.Types;
 /** The table that a job adds to, and whether the job may. */
 record ExistingTable(String name, JsonNode metadata) {
   static ExistingTable load(FirthClient client, String name) {
-    return new ExistingTable(name, Planner.metadata(client, name));
+    String path = Catalog.pathOf(TableName.parse(name)) + "?snapshots=refs";
+    return new ExistingTable(name, client.api().get(path).path("metadata"));
+  }
+
+  static Optional<ExistingTable> find(FirthClient client, String name) {
+    return Planner.unlessMissing(() -> load(client, name));
   }
 
   /** Empty if it is not set. */
@@ -36,7 +41,7 @@ record ExistingTable(String name, JsonNode metadata) {
     return metadata.path("properties").path(key).asText();
   }
 
-  private Stream<Schema> schemas() {
+  Stream<Schema> schemas() {
     return metadata.path("schemas").valueStream().map(SchemaParser::fromJson);
   }
 
@@ -56,11 +61,9 @@ record ExistingTable(String name, JsonNode metadata) {
 
   /** Adds what readers must know of the table beyond its columns. */
   ReadOptions tell(ReadOptions options) {
-    Map<Integer, Set<String>> former = new TreeMap<>();
-    row().collectFormerNames(former);
     return emptyFields()
         .tell(options, schema())
-        .with("former_names", former)
+        .withFormerNames(row())
         .underNanosProperty(property(WriteRules.NANOS));
   }
 

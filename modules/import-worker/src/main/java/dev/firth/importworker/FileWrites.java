@@ -120,11 +120,7 @@ public final class FileWrites {
     List<InputFile> files = inputs.find(places, folders, notes);
     Readers quiet = new Readers(inputs, options, _ -> {});
     SplitFrames.requireIndexInColumns(files, quiet);
-    Units.requireAlike(
-        SchemaParser.fromJson(layout.description().path("schema")),
-        new TextRows(schema).row(),
-        files,
-        quiet);
+    Units.requireAlike(SchemaParser.fromJson(layout.description().path("schema")), files, quiet);
     List<Fingerprint> prints = Fingerprint.of(files, quiet);
     SentFiles sent = new SentFiles(client.api(), layout.table().name().toString());
     List<List<Series>> choices =
@@ -152,7 +148,7 @@ public final class FileWrites {
     } catch (FirthException misfit) {
       // Only now, since a token that can only write may not even load the table.
       if (loadTable().orElse(null) instanceof ExistingTable loaded
-          && AddedColumns.addTo(client, loaded, files, quiet, notes)) {
+          && AddedColumns.addTo(client, loaded, files, new Inference(quiet, true), notes)) {
         return new FileWrites(client, loaded.name())
             .files(places, writer, folders, stores, given, notes);
       }
@@ -305,6 +301,7 @@ public final class FileWrites {
                 .map(loaded -> loaded.tell(given))
                 .orElseGet(() -> given.with("empty_cells", Map.of(-1, "")));
     return placed
+        .withFormerNames(new TextRows(schema).row())
         .with("inferred", described.path("inferred_columns").asBoolean())
         .with("inferred_ids", described.get("inferred_ids"))
         .underNanosProperty(described.path("rules").path(WriteRules.NANOS).asText());

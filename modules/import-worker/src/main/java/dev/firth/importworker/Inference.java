@@ -31,8 +31,12 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
-/** Finds columns and their types from a job's files. */
-record Inference(Readers readers) {
+/**
+ * Finds columns and their types from a job's files.
+ *
+ * @param thorough whether to read every text to its end, where a sample has missed a field
+ */
+record Inference(Readers readers, boolean thorough) {
   /** A parsed megabyte of short rows takes tens of megabytes. */
   private static final int SAMPLES_AT_ONCE = 4;
 
@@ -183,6 +187,9 @@ record Inference(Readers readers) {
   /** A text joins the sample if its first rows have a new column, or fractions in a known one. */
   private List<Shown> shownBy(List<InputFile> files, Parallel.Mapping<InputFile, Shown> sampler)
       throws IOException {
+    if (thorough) {
+      return Parallel.map(files, SEARCHES_AT_ONCE, file -> searched(file, _ -> true));
+    }
     List<InputFile> sample = Readers.sample(files);
     List<Shown> shown = new ArrayList<>(Parallel.map(sample, SAMPLES_AT_ONCE, sampler));
     Set<Type> footers = new HashSet<>(shown.stream().map(Shown::row).toList());

@@ -75,10 +75,8 @@ final class InputSchemas {
   }
 
   private static List<Schema> all(FirthClient client, ImportStatus status) {
-    return Planner.metadata(client, status.table())
-        .path("schemas")
-        .valueStream()
-        .map(SchemaParser::fromJson)
+    return ExistingTable.load(client, status.table())
+        .schemas()
         .sorted(Comparator.comparingInt(Schema::schemaId).reversed())
         .toList();
   }

@@ -37,7 +37,7 @@ record OpenRuns(
 
   /** Aborts a dead run under another ID that has reserved the name of the job's new table. */
   void freeTableOf(BulkImport other) {
-    if (Planner.unlessMissing(() -> Planner.metadata(client, job.table())).isEmpty()
+    if (ExistingTable.find(client, job.table()).isEmpty()
         && covers(other)
         && !isRunning(other.status())) {
       abort(other, "It had stopped while making the table");
@@ -87,7 +87,7 @@ record OpenRuns(
   }
 
   private boolean columnsGoByFiles() {
-    return Planner.unlessMissing(() -> ExistingTable.load(client, job.table()))
+    return ExistingTable.find(client, job.table())
         .map(table -> table.mayGrow() || !table.property(ImportTables.UNTYPED_PROPERTY).isEmpty())
         .orElse(job.schema() == null);
   }

@@ -8,7 +8,6 @@ import dev.firth.client.Catalog;
 import dev.firth.client.FirthClient;
 import dev.firth.client.ImportPlan;
 import dev.firth.client.ImportStatus;
-import dev.firth.imports.Imports;
 import dev.firth.importworker.input.BadRows;
 import dev.firth.importworker.input.InputFile;
 import dev.firth.importworker.input.Inputs;
@@ -18,6 +17,7 @@ import dev.firth.importworker.schema.TypeText;
 import dev.firth.importworker.schema.Widening;
 import dev.firth.importworker.text.FileColumns;
 import dev.firth.importworker.text.ReadOptions;
+import dev.firth.rowformat.BadValue;
 import dev.firth.rows.WriteRules;
 import dev.firth.runtime.Json;
 import dev.firth.tables.ImportTables;
@@ -53,6 +53,7 @@ public final class Planner {
   private final ObjectStores stores;
   private final Inputs inputs;
   private final Consumer<String> notes;
+  private boolean thorough;
 
   public Planner(FirthClient client, ObjectStores stores, Consumer<String> notes) {
     this.client = client;
@@ -100,6 +101,35 @@ public final class Planner {
       notes.accept(problem + ". Waiting to see whether it ends");
       OpenRuns.await(earlier);
     }
+  }
+
+  /** Tells whether a new plan may get past what has stopped an import, and prepares for one. */
+  public boolean mayPlanAgain(Job job, String id, FirthException failure) {
+    BulkImport bulk = client.bulkImport(id);
+    if (job.id() != null) {
+      return false;
+    }
+    if (failure.code() == ErrorCode.CONFLICT) {
+      // Only a new plan can tell whether an import that came between had the same rows.
+      return job.load().mode() == Load.Mode.NEW_FILES
+          && bulk.status().state() == ImportStatus.State.OPEN
+          && new LoadedInputs(
+                  client, job.table(), List.copyOf(new PinnedFiles(bulk).files().values()))
+              .anyLoaded();
+    }
+    if (thorough
+        || !(failure.getCause() instanceof BadValue bad)
+        || !bad.isUnknownColumn()
+        || !ExistingTable.find(client, job.table())
+            .map(ExistingTable::addsColumns)
+            .orElse(job.schema() == null)) {
+      return false;
+    }
+    notes.accept(
+        "Aborted import %s, whose sample lacked '%s'. All rows will be searched for fields"
+            .formatted(bulk.abort().id(), bad.column()));
+    thorough = true;
+    return true;
   }
 
   /** The files that neither the table nor this import has. */
@@ -181,7 +211,9 @@ public final class Planner {
         earlier = status(id);
       } catch (FirthException e) {
         // It is not open, and such a job goes by its table's state and not by a closed import's.
-        if (job.load().recurs() && Imports.saysOutcomeIsLost(e, id)) {
+        if (job.load().recurs()
+            && e.code() == ErrorCode.INTERNAL
+            && !new LoadedInputs(client, job.table(), List.of()).openImports().contains(id)) {
           continue;
         }
         throw e;
@@ -206,12 +238,7 @@ public final class Planner {
 
   /** Whether a run stored a plan under this ID, and got no further. */
   private boolean wasNeverOpened(String id) {
-    try {
-      client.bulkImport(id).status();
-      return false;
-    } catch (FirthException e) {
-      return Imports.saysNeverOpened(e);
-    }
+    return status(id).isEmpty() && unlessMissing(client.bulkImport(id)::inputs).isPresent();
   }
 
   private Optional<ImportStatus> status(String id) {
@@ -237,7 +264,7 @@ public final class Planner {
   }
 
   private ImportStatus open(String id, Job job, List<InputFile> found) throws IOException {
-    Optional<ExistingTable> table = unlessMissing(() -> ExistingTable.load(client, job.table()));
+    Optional<ExistingTable> table = ExistingTable.find(client, job.table());
     if (job.load().mode() == Load.Mode.PLAIN) {
       table.ifPresent(ExistingTable::requireNoEarlierImport);
     }
@@ -309,7 +336,7 @@ public final class Planner {
       throws IOException {
     found.requireAsDescribed(job);
     UntypedColumns.requireOnlyText(found, files, plain.with(found.tell(job.read())));
-    AddedColumns.addTo(client, found, files, plain, notes);
+    AddedColumns.addTo(client, found, files, new Inference(plain, thorough), notes);
     ExistingTable table = ExistingTable.load(client, job.table());
     Readers readers = plain.with(table.tell(job.read()));
     readers.tryOut(files, table.schema());
@@ -324,7 +351,7 @@ public final class Planner {
       throws IOException {
     ReadOptions given =
         job.read().underNanosProperty(job.properties().getOrDefault(WriteRules.NANOS, ""));
-    Inference inference = new Inference(plain.with(given));
+    Inference inference = new Inference(plain.with(given), thorough);
     Type row = job.schema() == null ? inference.of(files) : Widening.NOTHING;
     Schema schema =
         job.schema() == null
@@ -358,13 +385,6 @@ public final class Planner {
         units,
         readers.options().underInferredProperty(String.valueOf(inferred)),
         Optional.empty());
-  }
-
-  static JsonNode metadata(FirthClient client, String table) {
-    return client
-        .api()
-        .get(Catalog.pathOf(TableName.parse(table)) + "?snapshots=refs")
-        .path("metadata");
   }
 
   /**

@@ -56,7 +56,9 @@ record Readers(
   }
 
   Readers with(ReadOptions other) {
-    return new Readers(inputs, other, spellings, badRows, notes, Lossless.screen(other, notes));
+    // Rows that are tried out twice must not count twice.
+    BadRows afresh = badRows == null ? null : badRows.afresh();
+    return new Readers(inputs, other, spellings, afresh, notes, Lossless.screen(other, notes));
   }
 
   /** Refuses a file whose links give a column other values than its own path does. */

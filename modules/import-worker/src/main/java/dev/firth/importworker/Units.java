@@ -3,7 +3,6 @@ package dev.firth.importworker;
 import dev.firth.importworker.input.InputFile;
 import dev.firth.importworker.parquet.ParquetSlice;
 import dev.firth.importworker.schema.ColumnNames;
-import dev.firth.rowformat.Field;
 import dev.firth.rows.StreamLayout;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -12,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types.NestedField;
 
@@ -29,18 +28,9 @@ record Units(Map<String, String> byColumn) {
    * sample leaves a column's type open, any file may have its unit, so all are looked at.
    */
   static Units of(Schema table, List<InputFile> files, Readers readers) throws IOException {
-    Units units = commentsOf(table);
-    for (NestedField column : table.columns()) {
-      if (units.byColumn.get(column.name()) instanceof String unit) {
-        readers
-            .options()
-            .formerNames()
-            .getOrDefault(column.fieldId(), Set.of())
-            .forEach(name -> units.byColumn.put(name, unit));
-      }
-    }
+    Units units = commentsOf(table, readers);
     List<ParquetSlice> sample = readers.sampleOfParquet(files);
-    sample.forEach(file -> units.learn(file, name -> name));
+    sample.forEach(units::learn);
     List<List<String>> typed = sample.stream().map(ParquetSlice::typedColumns).toList();
     if (!sample.isEmpty()
         && table.columns().stream()
@@ -49,47 +39,39 @@ record Units(Map<String, String> byColumn) {
                 column ->
                     typed.stream()
                         .allMatch(names -> ColumnNames.indexOf(names, column.name()) < 0))) {
-      Parallel.each(files, FILES_AT_ONCE, file -> units.learn(file, readers, name -> name));
+      Parallel.each(files, FILES_AT_ONCE, file -> units.learn(file, readers));
     }
     return units;
   }
 
-  /** For files that are not planned, all of which are looked at. They may use former names. */
-  static void requireAlike(Schema table, Field row, List<InputFile> files, Readers readers)
+  /** For files that are not planned, all of which are looked at. */
+  static void requireAlike(Schema table, List<InputFile> files, Readers readers)
       throws IOException {
-    Units units = commentsOf(table);
-    UnaryOperator<String> currentName =
-        name -> {
-          int at = ColumnNames.indexOf(row, name);
-          return at < 0 ? name : row.children[at].name;
-        };
-    for (InputFile file : files) {
-      units.learn(file, readers, currentName);
-    }
+    Units units = commentsOf(table, readers);
+    Parallel.each(files, FILES_AT_ONCE, file -> units.learn(file, readers));
   }
 
-  private static Units commentsOf(Schema table) {
+  /** Files may use a column's former names. */
+  private static Units commentsOf(Schema table, Readers readers) {
     Units units = new Units(new TreeMap<>());
     for (NestedField column : table.columns()) {
       if (column.doc() != null && column.doc().startsWith(COMMENT)) {
-        units.byColumn.put(column.name(), column.doc().substring(COMMENT.length()));
+        Set<String> former =
+            readers.options().formerNames().getOrDefault(column.fieldId(), Set.of());
+        Stream.concat(Stream.of(column.name()), former.stream())
+            .forEach(name -> units.byColumn.put(name, column.doc().substring(COMMENT.length())));
       }
     }
     return units;
   }
 
-  private void learn(InputFile file, Readers readers, UnaryOperator<String> currentName)
-      throws IOException {
-    readers
-        .parquet(file.whole())
-        .filter(slice -> !slice.isEmpty())
-        .ifPresent(slice -> learn(slice, currentName));
+  private void learn(InputFile file, Readers readers) throws IOException {
+    readers.parquet(file.whole()).filter(slice -> !slice.isEmpty()).ifPresent(this::learn);
   }
 
-  private synchronized void learn(ParquetSlice file, UnaryOperator<String> currentName) {
-    file.units()
-        .forEach((column, unit) -> byColumn.putIfAbsent(nameFor(currentName.apply(column)), unit));
-    require(file, currentName);
+  private synchronized void learn(ParquetSlice file) {
+    file.units().forEach((column, unit) -> byColumn.putIfAbsent(nameFor(column), unit));
+    require(file);
   }
 
   Schema notedIn(Schema table) {
@@ -105,14 +87,10 @@ record Units(Map<String, String> byColumn) {
   }
 
   void require(ParquetSlice file) {
-    require(file, name -> name);
-  }
-
-  private void require(ParquetSlice file, UnaryOperator<String> currentName) {
     file.units()
         .forEach(
             (column, unit) -> {
-              String pinned = byColumn.get(nameFor(currentName.apply(column)));
+              String pinned = byColumn.get(nameFor(column));
               if (!unit.equals(pinned)) {
                 throw new FirthException(
                     ErrorCode.INVALID,

@@ -37,7 +37,8 @@ final class UntypedColumns {
     List<String> order = table.emptyFields().among(EmptyFields.columnsOf(table.schema()));
     Map<Integer, String> cells = new TreeMap<>();
     order.forEach(name -> cells.put(cells.size(), name));
-    Inference inference = new Inference(readers.with(readers.options().with("empty_cells", cells)));
+    Inference inference =
+        new Inference(readers.with(readers.options().with("empty_cells", cells)), false);
     Type row = inference.typesOf(listed.stream().map(Member::column).toList(), files);
     for (Member shown : Member.of(row)) {
       for (Member column : listed) {

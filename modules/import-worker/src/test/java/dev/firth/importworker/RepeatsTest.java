@@ -266,6 +266,21 @@ class RepeatsTest {
     assertThat(stopsForOld(print(log("", rows).replace("1000001", "7000001")), false)).isFalse();
   }
 
+  /** The alias is what it gave a file of these stored bytes. */
+  @Test
+  void aGzipLogOfTheLastReleaseIsFoundAfterItHasGrown() throws IOException {
+    byte[] loaded = gzip(log("", 100_000));
+    String sample =
+        Alias.digest(Arrays.copyOf(loaded, 4096))
+            + Alias.digest(Arrays.copyOfRange(loaded, 61_440, 65_536));
+    table.add(Alias.of(sample + " ends in 65536 1048576"));
+    ByteArrayOutputStream grown = new ByteArrayOutputStream();
+    grown.writeBytes(loaded);
+    grown.writeBytes(gzip("7\n"));
+    assertThat(stopsForOld(print(grown.toByteArray()), false)).isTrue();
+    assertThat(stopsForOld(print(gzip(log("-%d\n", 100_000))), false)).isFalse();
+  }
+
   /** The aliases are those that it gave the text "n,v\n0,boot\n1,a". */
   @Test
   void aLastLineOfTheLastReleaseCountsThoughItHasNoEnd() throws IOException {

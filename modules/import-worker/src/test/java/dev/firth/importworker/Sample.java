@@ -64,7 +64,7 @@ final class Sample {
   }
 
   static Schema schemaOf(List<InputFile> files, Readers readers) throws IOException {
-    Inference inference = new Inference(readers);
+    Inference inference = new Inference(readers, false);
     return inference.finish(inference.of(files));
   }
 

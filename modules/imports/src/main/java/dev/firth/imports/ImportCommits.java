@@ -12,12 +12,11 @@ import dev.firth.tables.ImportTables.Target;
 import dev.firth.tables.ImportTables.Terms;
 import dev.firth.tables.commit.ImportRules;
 import dev.firth.tables.rules.StreamRules;
-import dev.firth.wire.ErrorCode;
-import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
@@ -129,18 +128,27 @@ final class ImportCommits {
                             Futures.logFailure(
                                 loaded.collect(name), "Collecting the old loaded files of " + name);
                           }
-                        }))
-        .exceptionallyCompose(
-            error -> {
-              if (!ImportRules.isOvertaken(error)) {
-                return failedFuture(error);
-              }
-              if (left == 1) {
-                throw new FirthException(
-                    ErrorCode.UNAVAILABLE, String.valueOf(Futures.cause(error).getMessage()));
-              }
-              return attempt(open, parts, files, options, left - 1);
-            });
+                        })
+                    .exceptionallyCompose(
+                        error ->
+                            wasOvertaken(name, swap, error)
+                                .thenCompose(
+                                    overtaken -> {
+                                      if (!overtaken) {
+                                        return failedFuture(error);
+                                      } else if (left == 1) {
+                                        throw ImportRules.overtakenTooOften(plan.id());
+                                      }
+                                      return attempt(open, parts, files, options, left - 1);
+                                    })));
+  }
+
+  /** Whether a commit failed after the record that its files were checked against had changed. */
+  private CompletableFuture<Boolean> wasOvertaken(
+      TableName name, Optional<ImportTables.RecordSwap> swap, Throwable error) {
+    return swap.isPresent() && ImportRules.isConflict(error)
+        ? tables.read(name).thenApply(head -> !head.imported().hasRecordOf(swap.get().from()))
+        : CompletableFuture.completedFuture(false);
   }
 
   /**

@@ -356,6 +356,8 @@ final class Lifecycle {
   private static Standing opened(Plan plan, Optional<Standing> found) {
     return found.orElseThrow(
         () ->
-            new FirthException(ErrorCode.NOT_FOUND, "Import " + plan.id() + Imports.NEVER_OPENED));
+            new FirthException(
+                ErrorCode.NOT_FOUND,
+                "Import " + plan.id() + " was never opened. Send its plan again"));
   }
 }

@@ -256,7 +256,9 @@ final class LoadedFiles {
       Plan plan, int files, List<String> names, boolean byAlias) {
     String what =
         files == 0
-            ? byAlias ? Imports.HAD_BY_ALIAS : "an import with the same inputs or fingerprint"
+            ? byAlias
+                ? "one of its files, by another path, or a text that begins as one does (a new plan with --new-files tells which)"
+                : "an import with the same inputs or fingerprint"
             : "%d of its files: %s"
                 .formatted(files, String.join(", ", names.stream().limit(FILES_NAMED).toList()));
     return ImportRules.conflict(

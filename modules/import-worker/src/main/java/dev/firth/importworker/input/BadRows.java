@@ -22,6 +22,10 @@ public final class BadRows {
     this.limit = limit;
   }
 
+  public BadRows afresh() {
+    return new BadRows(limit);
+  }
+
   public boolean takesAny() {
     return limit > 0;
   }

@@ -85,11 +85,6 @@ public final class ObjectStores {
     return found.orElseThrow(() -> new NoSuchFileException(uri)).bytes();
   }
 
-  /** A whole object of the cluster's own store. */
-  public byte[] get(String uri) throws IOException {
-    return call(outputs, uri, Store::get).orElseThrow(() -> new NoSuchFileException(uri)).bytes();
-  }
-
   /** The object with exactly this URI. */
   Optional<InputFile> find(String uri) throws IOException {
     return page(uri, "").stream().findFirst().filter(file -> file.uri().equals(uri));

@@ -3,11 +3,13 @@ package dev.firth.importworker.text;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.firth.importworker.input.BlockStream;
 import dev.firth.importworker.text.ReadOptions.Quoting;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Unless the user says which it is, a text is read in the one way in which it parses.
  */
-final class BackslashEscapes extends InputStream {
+final class BackslashEscapes extends BlockStream {
   private static final int BLOCK_BYTES = 64 << 10;
 
   /** Says how the whole text is read, or null if it parses both ways. */
@@ -75,7 +77,6 @@ final class BackslashEscapes extends InputStream {
   /** A backslash may be held over from the last read. */
   private final byte[] out = new byte[in.length + 1];
 
-  private int next;
   private int end;
 
   /**
@@ -136,35 +137,17 @@ final class BackslashEscapes extends InputStream {
   }
 
   @Override
-  public int read() throws IOException {
-    return fill() ? out[next++] & 0xFF : -1;
-  }
-
-  @Override
-  public int read(byte[] target, int from, int length) throws IOException {
-    if (length > 0 && !fill()) {
-      return -1;
-    }
-    int count = Math.min(length, end - next);
-    System.arraycopy(out, next, target, from, count);
-    next += count;
-    return count;
-  }
-
-  @Override
   public void close() throws IOException {
     source.close();
   }
 
-  private boolean fill() throws IOException {
-    while (next == end) {
-      int count = source.read(in);
-      if (count < 0) {
-        return false;
-      }
+  @Override
+  protected ByteBuffer next(ByteBuffer last) throws IOException {
+    end = 0;
+    for (int count; end == 0 && (count = source.read(in)) >= 0; ) {
       // Without quotes, only the last cell's start matters. A string's search is the fastest.
       boolean plain = !quotes.isOpen() && new String(in, 0, count, ISO_8859_1).indexOf('"') < 0;
-      next = 0;
+
       end = quoting == Quoting.CSV ? count : plain ? Math.max(0, count - 64) : 0;
       System.arraycopy(in, 0, out, 0, end);
       quotes.state = end > 0 ? State.BARE : quotes.state;
@@ -172,7 +155,7 @@ final class BackslashEscapes extends InputStream {
         take(in[i]);
       }
     }
-    return true;
+    return ByteBuffer.wrap(out, 0, end);
   }
 
   private void take(byte b) throws IOException {

@@ -306,7 +306,8 @@ public final class FileColumns implements RowFeed.RowCheck {
         ? new FirthException(
             refusal.code(),
             refusal.getMessage()
-                + ". Add it, or give --skip-column. With firth.unknown-fields=add, a new job adds the columns in its files' first rows, but a pipe of CSV adds none")
+                + ". Add it, or give --skip-column. With firth.unknown-fields=add, a new job adds its files' columns, but a pipe of CSV adds none",
+            bad)
         : refusal;
   }
 

@@ -10,6 +10,7 @@ import dev.firth.tables.ImportTables;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,12 @@ public record ReadOptions(
   public ReadOptions underInferredProperty(String value) {
     return with("inferred", Boolean.parseBoolean(value))
         .with("inferred_ids", ImportTables.fieldIds(value));
+  }
+
+  public ReadOptions withFormerNames(Field row) {
+    Map<Integer, Set<String>> former = new TreeMap<>();
+    row.collectFormerNames(former);
+    return with("former_names", former);
   }
 
   boolean isInferred(Field column) {

@@ -121,7 +121,8 @@ public final class TextFile {
           badRows != null && (badRows.takesAny() || !message.contains(" --"))
               ? badRows.advice()
               : "";
-      throw new FirthException(ErrorCode.INVALID, message + advice(refusal, from, to) + aside);
+      throw new FirthException(
+          ErrorCode.INVALID, message + advice(refusal, from, to) + aside, bad.problem());
     } catch (ZipException | EOFException e) {
       throw corrupt(file.uri(), e);
     }

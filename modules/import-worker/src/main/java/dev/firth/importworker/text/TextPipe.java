@@ -2,6 +2,7 @@ package dev.firth.importworker.text;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.firth.importworker.input.BlockStream;
 import dev.firth.importworker.input.RowFeed;
 import dev.firth.importworker.schema.NameSpellings;
 import java.io.ByteArrayInputStream;
@@ -115,32 +116,15 @@ public final class TextPipe {
   }
 
   private static InputStream flushingWhenDry(Arrivals content, RowFeed feed) {
-    return new InputStream() {
-      private ByteBuffer block = ByteBuffer.allocate(0);
-
+    return new BlockStream() {
       @Override
-      public int read() throws IOException {
-        return hasMore() ? block.get() & 0xFF : -1;
-      }
-
-      @Override
-      public int read(byte[] target, int from, int length) throws IOException {
-        if (length > 0 && !hasMore()) {
-          return -1;
-        }
-        int count = Math.min(length, block.remaining());
-        block.get(target, from, count);
-        return count;
-      }
-
-      private boolean hasMore() throws IOException {
-        ByteBuffer next = block.hasRemaining() ? block : content.next(Duration.ZERO);
+      protected ByteBuffer next(ByteBuffer last) throws IOException {
+        ByteBuffer next = content.next(Duration.ZERO);
         while (next == null) {
           feed.idle();
           next = content.next(LULL);
         }
-        block = next;
-        return block.hasRemaining();
+        return next;
       }
     };
   }

@@ -58,11 +58,14 @@ public final class ImportRules {
     return conflict(id, OVERTAKEN);
   }
 
-  /** Whether to prepare a commit again. Only a refusal's code and text come back from a peer. */
-  public static boolean isOvertaken(Throwable error) {
+  /** The same commit may succeed later. */
+  public static FirthException overtakenTooOften(String id) {
+    return new FirthException(ErrorCode.UNAVAILABLE, overtaken(id).getMessage());
+  }
+
+  public static boolean isConflict(Throwable error) {
     return Futures.cause(error) instanceof FirthException refusal
-        && refusal.code() == ErrorCode.CONFLICT
-        && String.valueOf(refusal.getMessage()).endsWith(OVERTAKEN);
+        && refusal.code() == ErrorCode.CONFLICT;
   }
 
   /** All that decides a file's partition, which its fields' names do not. */

@@ -99,7 +99,9 @@ public final class Overwrite {
       return completedFuture(head);
     }
     ImportTables.RecordSwap record = terms.loadedFiles();
-    if (left == 0 || (record != null && !table.imported().hasRecordOf(record.from()))) {
+    if (left == 0) {
+      throw ImportRules.overtakenTooOften(id);
+    } else if (record != null && !table.imported().hasRecordOf(record.from())) {
       throw ImportRules.overtaken(id);
     }
     return context
@@ -108,17 +110,22 @@ public final class Overwrite {
         .thenCompose(contents -> prepare(head.counter(), table, contents))
         .thenCompose(
             removal ->
-                commits.submit(
-                    name,
-                    new Change.CommitImport(
-                        Change.Once.after(head, context.loop()),
-                        id,
-                        parts,
-                        layouts,
-                        terms,
-                        removal)))
-        .exceptionallyCompose(
-            error -> ImportRules.isOvertaken(error) ? attempt(left - 1) : failedFuture(error));
+                commits
+                    .submit(
+                        name,
+                        new Change.CommitImport(
+                            Change.Once.after(head, context.loop()),
+                            id,
+                            parts,
+                            layouts,
+                            terms,
+                            removal))
+                    // Preparing again meets any conflict that lasts.
+                    .exceptionallyCompose(
+                        error ->
+                            ImportRules.isConflict(error)
+                                ? attempt(left - 1)
+                                : failedFuture(error)));
   }
 
   private CompletableFuture<Removal> prepare(long counter, Head.Table table, Contents contents) {
