@@ -21,7 +21,7 @@ def test_a_unit_that_no_sampled_file_has(cluster: DevCluster, table: str, tmp_pa
     # The plan's sample of 16 files takes every third one.
     for n in range(46):
         save_lap(tmp_path / f"{n:02}.parquet", {1: "ms", 2: "us"}.get(n))
-    command = "import", table, str(tmp_path), "--schema", "n long, lap long"
+    command = "import", table, str(tmp_path), "--schema", "n long, lap long", "--allow-copies"
     assert "elsewhere a duration in" in cluster.firth(*command, check=False).stderr
 
     save_lap(tmp_path / "02.parquet", "ms")
@@ -35,7 +35,7 @@ def test_a_unit_holds_under_a_former_name(cluster: DevCluster, table: str, tmp_p
 
     other = cluster.firth("write", table, save_lap(tmp_path / "b.parquet", "us"), check=False)
     assert "elsewhere a duration in milliseconds" in other.stderr
-    cluster.firth("write", table, same)
+    cluster.firth("write", table, same, "--again")
 
 
 def test_an_index_that_is_only_in_several_footers(

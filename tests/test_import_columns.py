@@ -44,7 +44,7 @@ def test_folders_give_columns_to_files_of_every_format(
     ]
 
     cluster.firth("import", table, str(tmp_path), "--partition-by=day", "--key=n")
-    cluster.firth("write", table, str(tmp_path))
+    cluster.firth("write", table, str(tmp_path), "--again")
 
     read = cluster.read(table, 10).select(["n", "at", "day", "m"]).sort_by("n").to_pylist()
     assert [tuple(row.values()) for row in read] == [row for row in rows for _ in "ab"]

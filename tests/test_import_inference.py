@@ -41,7 +41,9 @@ def test_values_beyond_the_sample_type_a_new_tables_column(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
     for n in range(40):
-        (tmp_path / f"{n:02}.json").write_text(json.dumps({"pose": {"x": 1 if n == 1 else None}}))
+        (tmp_path / f"{n:02}.json").write_text(
+            json.dumps({"n": n, "pose": {"x": 1 if n == 1 else None}})
+        )
 
     cluster.firth("import", table, str(tmp_path))
 

@@ -172,7 +172,12 @@ public final class FileWrites {
       repeats.requireNone(fresh);
       sent.note(series.stream().map(one -> one.id(0)));
     }
-    sent.note(prints.stream().flatMap(one -> one.left().stream()));
+    // Files under a name that has been used may yet be refused as other ones, with no row sent.
+    boolean nameUsed = writer != null && !written.isEmpty();
+    Runnable note = () -> sent.note(prints.stream().flatMap(one -> one.left().stream()));
+    if (!nameUsed) {
+      note.run();
+    }
     RowSchema read = trial.columns;
     if (writer != null && run.usedIds().isEmpty()) {
       new EarlierRun(client.api(), layout, List.of(writer + ":0"))
@@ -181,16 +186,14 @@ public final class FileWrites {
     }
     Consumer<List<BucketRows>> sender =
         rows -> send(read == schema ? rows : ByName.convert(read, schema, rows));
-    if (trial.kept instanceof List<List<BucketRows>> all) {
-      return finish(() -> all.forEach(sender));
-    }
+    List<List<BucketRows>> kept = trial.kept;
     RowFeed feed = new RowFeed(read, new WriteCuts(), rows -> sender.accept(rows.take()));
-    return finish(
-        () -> {
-          for (Series one : series) {
-            one.read(quiet, feed);
-          }
-        });
+    Written all =
+        finish(kept == null ? () -> Series.read(series, quiet, feed) : () -> kept.forEach(sender));
+    if (nameUsed) {
+      note.run();
+    }
+    return all;
   }
 
   /** Cuts the rows into writes, and shows each row to the watch on untyped columns. */
@@ -225,11 +228,13 @@ public final class FileWrites {
       return prefix + ":" + write;
     }
 
-    void read(Readers readers, RowFeed feed) throws IOException {
-      for (InputFile file : files) {
-        readers.read(file, feed);
+    static void read(List<Series> all, Readers readers, RowFeed feed) throws IOException {
+      for (Series one : all) {
+        for (InputFile file : one.files) {
+          readers.read(file, feed);
+        }
+        feed.flush();
       }
-      feed.flush();
     }
   }
 
@@ -470,7 +475,7 @@ public final class FileWrites {
       RowFeed feed = watchedFeed(columns, this);
       for (Series one : series) {
         count = 0;
-        one.read(readers, feed);
+        Series.read(List.of(one), readers, feed);
         IntStream.range(0, count).mapToObj(one::id).forEach(ids::add);
       }
     }

@@ -50,14 +50,14 @@ public final class Planner {
   private static final int NAME_CHARS = 80;
 
   private final FirthClient client;
-  private final ObjectStores stores;
+
   private final Inputs inputs;
   private final Consumer<String> notes;
   private boolean thorough;
 
   public Planner(FirthClient client, ObjectStores stores, Consumer<String> notes) {
     this.client = client;
-    this.stores = stores;
+
     this.inputs = new Inputs(stores);
     this.notes = notes;
   }
