@@ -50,7 +50,7 @@ record Inference(Readers readers, boolean thorough) {
    * footer, and the first rows of every text.
    */
   Type of(List<InputFile> files) throws IOException {
-    List<Shown> shown = shownBy(files, this::sampled);
+    List<Shown> shown = new ArrayList<>(shownBy(files, this::sampled));
     requireRelated(shown);
     boolean anyText = shown.stream().anyMatch(Shown::text);
     if (anyText) {
