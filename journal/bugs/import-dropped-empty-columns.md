@@ -18,6 +18,8 @@
 
 **Left as decided.** A Parquet column of null doubles is a double, so later text for it is refused. The tester's script expected otherwise, and its copy leaves that case out.
 
+**Two more scripts were changed in copies.** One had an engine append to the empty column, which no longer exists, so the engine now adds it first. The other sent the same two rows with `firth write` and then imported a copy, which [must now stop](three-commands-knew-a-file-in-three-ways.md), so it imports other rows.
+
 **Cost.** A query that names the field fails until it has a value. `[]`, `{}`, `""` and `NA` in such a field read as null afterwards. Inputs with no value at all make no table. JSON with such a field takes the slower, respelling path.
 
 **Two more in the same code.** `firth write` changed columns only after a refusal with the words "no such column", so it never widened one. And imports did not know former names, which plans now carry.
