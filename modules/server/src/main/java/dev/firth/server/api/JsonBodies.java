@@ -81,8 +81,13 @@ final class JsonBodies {
   }
 
   private <T> CompletableFuture<T> runInRoom(long bytes, Supplier<CompletableFuture<T>> work) {
-    return roomFor(bytes)
-        .run(bytes, () -> loop.heap().runWhenRoom(loop, MemoryUse.CALLS, bytes, work));
+    Supplier<CompletableFuture<T>> counted =
+        () -> loop.heap().runWhenRoom(loop, MemoryUse.CALLS, bytes, work);
+    Gate room = roomFor(bytes);
+    // The calls ahead may be stuck, so a large one waits for them only if the heap is short.
+    return room == large && !large.admits(bytes) && loop.heap().hasRoom(MemoryUse.CALLS, bytes)
+        ? counted.get()
+        : room.run(bytes, counted);
   }
 
   private Gate roomFor(long bytes) {

@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.HeapBudget;
+import dev.firth.runtime.Loop;
 import dev.firth.runtime.ManualLoop;
+import dev.firth.runtime.MemoryUse;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +20,15 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Calls that wait for a stuck table leave room for those about other tables. */
 class JsonRoomTest {
   private final ManualLoop loop = new ManualLoop(1);
-  private final JsonBodies bodies = new JsonBodies(loop, 64 << 20);
+  private final HeapBudget heap = new HeapBudget(480 << 20, loop::nowMs);
+  private final Loop withHeap =
+      (Loop)
+          Proxy.newProxyInstance(
+              Loop.class.getClassLoader(),
+              new Class<?>[] {Loop.class},
+              (_, method, arguments) ->
+                  method.getName().equals("heap") ? heap : method.invoke(loop, arguments));
+  private final JsonBodies bodies = new JsonBodies(withHeap, 64 << 20);
   private final CompletableFuture<Void> repair = new CompletableFuture<>();
 
   @ParameterizedTest
@@ -42,13 +54,24 @@ class JsonRoomTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The stuck call keeps its room, and the spare room is too small",
-      withExceptions = AssertionError.class)
   void aVeryLargeCallDoesNotWaitForAStuckOneOfNearlyTheLimit() {
     var _ = call("stuck", 21_000_000, repair);
 
     assertThat(call("well", 4_000_000, Futures.done())).isCompleted();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The stuck call keeps its memory, and the heap has no more",
+      withExceptions = AssertionError.class)
+  void norDoesItOnANodeWhoseHeapIsShort() {
+    var _ = call("stuck", 21_000_000, repair);
+    var _ = call("also stuck", 2_000_000, repair);
+    heap.open(MemoryUse.TABLES).force(200 << 20);
+
+    CompletableFuture<Void> well = call("well", 4_000_000, Futures.done());
+    loop.advance(60_000);
+    assertThat(well).isCompleted();
   }
 
   private CompletableFuture<Void> call(String table, int bytes, CompletableFuture<Void> work) {
