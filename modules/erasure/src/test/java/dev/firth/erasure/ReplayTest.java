@@ -634,6 +634,30 @@ class ReplayTest {
     assertThat(copiesForFollowers()).isZero();
   }
 
+  /** A slice costs a pass over the files, which is how it shows here. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFlushThatIsTooLargeToDecodeAtOnceIsReadInSlices(boolean partitioned) {
+    Engine engine = new Engine(node, "firth.buckets", "1");
+    if (partitioned) {
+      engine.table().updateSpec().addField(Expressions.bucket("n", 3)).commit();
+    }
+    Flush large = write(6_000, () -> random.nextInt(40), 1_000);
+    write(5, () -> 1, 0);
+    long storedBytes = large.files().stream().mapToLong(Entries::bytes).sum();
+
+    Follower small = follower(1 << 20);
+    assertThat(small.numbers(0, 0, PAGE)).isEqualTo(log(0));
+    assertThat(small.parquetBytes).isGreaterThan(2 * storedBytes);
+    for (int offset : new int[] {1, 2_500, 5_999}) {
+      assertThat(follower(1 << 20).numbers(0, offset, PAGE))
+          .isEqualTo(log(0).subList(offset, 6_005));
+    }
+    Follower roomy = follower(64 << 20);
+    assertThat(roomy.numbers(0, 0, PAGE)).isEqualTo(log(0));
+    assertThat(roomy.parquetBytes).isLessThan(2 * storedBytes);
+  }
+
   @CanIgnoreReturnValue
   private Engine rewriteSixRows(UnaryOperator<Record> update) throws IOException {
     Engine engine =

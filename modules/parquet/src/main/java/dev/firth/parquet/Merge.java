@@ -90,6 +90,11 @@ public final class Merge implements AutoCloseable {
   /** What the open group's pages take. */
   private long heldBytes;
 
+  /** What its dictionaries keep from page to page, in all and by column. */
+  private long dictionaryBytes;
+
+  private final long[] ownDictionaryBytes;
+
   /**
    * The two indexes are places among the row's leaves, and neither column may hold a null.
    *
@@ -122,6 +127,7 @@ public final class Merge implements AutoCloseable {
     starved.addAll(inputs);
     this.columns = new Column[leaves.size()];
     this.chunks = new Chunk[leaves.size()];
+    this.ownDictionaryBytes = new long[leaves.size()];
     for (int i = 0; i < columns.length; i++) {
       Leaf leaf = leaves.get(i);
       columns[i] = new Column(leaf, 0, Column.LONG_VALUE);
@@ -277,6 +283,10 @@ public final class Merge implements AutoCloseable {
   private void endPage(int column) {
     heldBytes += chunks[column].addPage(columns[column], false);
     columns[column].trim(columns.length);
+    dictionaryBytes -= ownDictionaryBytes[column];
+    ownDictionaryBytes[column] =
+        chunks[column].keepDictionaryWithin(ParquetFile.DICTIONARY_BYTES - dictionaryBytes);
+    dictionaryBytes += ownDictionaryBytes[column];
   }
 
   private void endGroup() {
@@ -294,6 +304,8 @@ public final class Merge implements AutoCloseable {
     written.add(new RowGroup(groupRows, finished));
     groupRows = 0;
     heldBytes = 0;
+    dictionaryBytes = 0;
+    Arrays.fill(ownDictionaryBytes, 0);
     groupBytes = 0;
     pageBytes = 0;
   }

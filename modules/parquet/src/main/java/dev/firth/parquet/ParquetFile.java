@@ -27,8 +27,8 @@ public final class ParquetFile implements AutoCloseable {
   /** Columns start with room for this many values between them, as many may stay empty. */
   private static final int FIRST_LEVELS = 1 << 18;
 
-  /** For the dictionaries that a flush's columns keep from page to page, at 4 kB or more each. */
-  private static final long DICTIONARY_BYTES = 32 << 20;
+  /** For the dictionaries that a file's columns keep from page to page, at 4 kB or more each. */
+  static final long DICTIONARY_BYTES = 32 << 20;
 
   /** What a finished chunk takes in memory, without its pages and its name. */
   private static final int CHUNK_BYTES = 400;

@@ -172,6 +172,9 @@ public final class FlushReader {
     /** By bucket. */
     private @Nullable OffsetRows[] outputs = {};
 
+    private long from;
+    private long to = Long.MAX_VALUE;
+
     public Decoding(Collection<BucketIndex.Entry> wanted) {
       this.wanted = wanted;
       wanted.forEach(entry -> groups.or(entry.groups));
@@ -190,7 +193,9 @@ public final class FlushReader {
     /** About the most memory that it takes at once. */
     public long memoryBytes() {
       return passBytes(turns())
-          + rowBytes() * wanted.stream().mapToLong(BucketIndex.Entry::rows).sum();
+          + (to < Long.MAX_VALUE
+              ? 0
+              : rowBytes * wanted.stream().mapToLong(BucketIndex.Entry::rows).sum());
     }
 
     public Decoding add(Range range, Fetched fetched) {
@@ -201,7 +206,8 @@ public final class FlushReader {
           groups.stream().mapToObj(file.groups::get),
           range,
           fetched,
-          (bucket, _) -> bucket < outputs.length ? outputs[bucket] : null);
+          (bucket, offset) ->
+              bucket < outputs.length && offset >= from && offset < to ? outputs[bucket] : null);
       return this;
     }
 
@@ -216,15 +222,30 @@ public final class FlushReader {
       return sorted;
     }
 
-    private void allocate() {
+    /** In place of {@link #finish}, one bucket's rows in the order of the file. */
+    public OffsetRows unsorted(int bucket) {
+      return requireNonNull(outputs[bucket]);
+    }
 
+    private void allocate() {
       int highest = wanted.stream().mapToInt(BucketIndex.Entry::bucket).max().orElseThrow();
       outputs = new OffsetRows[highest + 1];
       for (BucketIndex.Entry entry : wanted) {
         outputs[entry.bucket()] =
-            new OffsetRows(entry.from(), entry.rows(), Math.toIntExact(entry.rows() * rowBytes));
+            to < Long.MAX_VALUE
+                ? OffsetRows.growing(from)
+                : new OffsetRows(
+                    entry.from(), entry.rows(), Math.toIntExact(entry.rows() * rowBytes));
       }
     }
+  }
+
+  /** A pass that keeps only a range of one bucket's offsets. Its memory does not count the rows. */
+  public Decoding slice(BucketIndex.Entry bucket, long from, long to) {
+    Decoding pass = new Decoding(List.of(bucket));
+    pass.from = from;
+    pass.to = to;
+    return pass;
   }
 
   /** The ranges that have all the rows of some buckets, which must be in the index. */

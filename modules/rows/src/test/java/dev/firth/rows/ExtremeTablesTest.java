@@ -41,6 +41,9 @@ class ExtremeTablesTest {
   /** What a node of 1200m can spare for one piece of work. */
   private static final int HEAP_MIB = 288;
 
+  /** The most rows that such a node decodes at once for followers. */
+  private static final int PASS_BYTES = 60 << 20;
+
   private static final ByteBufAllocator POOL = PooledByteBufAllocator.DEFAULT;
 
   /** By default, a hard case of each shape. */
@@ -48,7 +51,7 @@ class ExtremeTablesTest {
     long from = Long.getLong("from", 0);
     return Long.getLong("seeds") instanceof Long count
         ? LongStream.range(from, from + count)
-        : LongStream.of(2, 3, 4, 25, 26);
+        : LongStream.of(2, 3, 4, 25, 26, 62);
   }
 
   @ParameterizedTest
@@ -109,20 +112,36 @@ class ExtremeTablesTest {
     }
   }
 
-  /** As a follower reads a flushed file. */
+  /** As a follower reads a flushed file: whole, or else in slices. */
   private static void follow(StreamLayout layout, Stored file, Sum sum) {
     FlushReader reader = new FlushReader(layout, file.open());
     BucketIndex index = reader.index(reader.indexRanges().stream().map(file::fetch).toList());
-    FlushReader.Decoding pass = reader.new Decoding(index.entries());
-    assertThat(pass.memoryBytes()).isLessThan(HEAP_MIB << 20);
+    BucketIndex.Entry all = requireNonNull(index.get(0));
+    if (all.rows() * reader.rowBytes() <= PASS_BYTES) {
+      FlushReader.Decoding pass = decode(reader.new Decoding(List.of(all)), file);
+      add(layout.row(reader.schemaId()), requireNonNull(pass.finish().get(0)), sum);
+      return;
+    }
+    long slices = Math.ceilDiv(all.rows() * reader.rowBytes(), PASS_BYTES / 2);
+    long step = Math.ceilDiv(all.to() - all.from(), slices);
+    for (long from = all.from(); from < all.to(); from += step) {
+      OffsetRows rows = decode(reader.slice(all, from, from + step), file).unsorted(0);
+      add(layout.row(reader.schemaId()), OffsetRows.sorted(List.of(rows)), sum);
+    }
+  }
+
+  private static FlushReader.Decoding decode(FlushReader.Decoding pass, Stored file) {
+    assertThat(pass.memoryBytes()).isLessThan((HEAP_MIB << 20) - PASS_BYTES);
     for (List<Range> turn : pass.turns()) {
       List<Fetched> fetched = turn.stream().map(file::fetch).toList();
       for (int i = 0; i < turn.size(); i++) {
         pass.add(turn.get(i), fetched.get(i));
       }
     }
-    OffsetRows rows = requireNonNull(pass.finish().get(0));
-    Field row = layout.row(reader.schemaId());
+    return pass;
+  }
+
+  private static void add(Field row, OffsetRows rows, Sum sum) {
     for (int i = 0; i < rows.count(); i++) {
       sum.add(row, rows.slice(i, 1, rows.offset(i)), rows.offset(i));
     }

@@ -84,6 +84,9 @@ final class Cursors {
 
   /** About the most that decoding a span's files leaves in memory, for all their followers. */
   long sharedBytes(Span span) {
+    if (span.slice()) {
+      return span.bytes();
+    }
     long bytes = 0;
     for (FlushedFile file : span.files()) {
       bytes += footers.ifOpen(file) instanceof OpenFile open ? followedBytes(open) : file.bytes();

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,14 @@ import org.jspecify.annotations.Nullable;
  * reach it. Used on the loop.
  */
 final class DecodedRows {
+  /** However little is kept, so many bytes of rows may be decoded at once. */
+  private static final long LEAST_PASS_BYTES = 4 << 20;
+
+  private static final long WHOLE = -1;
+
+  /** The most bytes of rows that one pass gives. */
+  private final long passBytes;
+
   private final FileReads reads;
   private final Footers footers;
   private final Gate decoding;
@@ -32,20 +42,25 @@ final class DecodedRows {
   private final HeapBudget heap;
   private final Cache<Key, OffsetRows> cache;
 
-  /** A bucket's rows in so many files, of which this is the first. */
-  private record Key(String file, int files, int bucket) {
+  /** A bucket's rows in so many files, of which this is the first: all, or a slice. */
+  private record Key(String file, int files, int bucket, long sliceFrom) {
     static Key of(Span span) {
-      return new Key(span.files().getFirst().key(), span.files().size(), span.bucket());
+      return new Key(
+          span.files().getFirst().key(),
+          span.files().size(),
+          span.bucket(),
+          span.slice() ? span.from() : WHOLE);
     }
 
     static Key of(FlushedFile file, int bucket) {
-      return new Key(file.key(), 1, bucket);
+      return new Key(file.key(), 1, bucket, WHOLE);
     }
   }
 
   DecodedRows(
       Loop loop, FileReads reads, Footers footers, long keptBytes, Gate decoding, Gate joining) {
     this.heap = loop.heap();
+    this.passBytes = Math.max(LEAST_PASS_BYTES, keptBytes);
     this.joining = joining;
     this.reads = reads;
     this.footers = footers;
@@ -53,8 +68,18 @@ final class DecodedRows {
     this.cache = new Cache<>(loop, keptBytes, OffsetRows::memoryBytes);
   }
 
+  /** The spans from an offset on, with those that are too large to be decoded at once in slices. */
+  List<Span> sliced(List<Span> spans, long offset) {
+    return Span.unbroken(
+        spans.stream().flatMap(span -> span.sliced(passBytes).stream()).toList(), offset);
+  }
+
   CompletableFuture<OffsetRows> get(Cursors cursors, Span span) {
-    if (span.files().size() == 1) {
+    if (span.slice()) {
+      // A slice's rows are gathered in arrays that may double.
+      return cache.get(
+          Key.of(span), () -> joining.run(3 * span.bytes(), () -> slice(cursors, span)));
+    } else if (span.files().size() == 1) {
       return get(cursors, span.files().getFirst(), span.bucket());
     }
     return cache.get(Key.of(span), () -> joining.run(joinBytes(span), () -> join(cursors, span)));
@@ -74,6 +99,22 @@ final class DecodedRows {
             });
   }
 
+  private CompletableFuture<OffsetRows> slice(Cursors cursors, Span span) {
+    return Futures.map(
+            span.files(),
+            file -> footers.open(cursors.table().layout(), file).thenCompose(it -> slice(it, span)))
+        .thenCompose(parts -> reads.parse(Key.of(span).file, () -> OffsetRows.sorted(parts)));
+  }
+
+  private CompletableFuture<OffsetRows> slice(OpenFile open, Span span) {
+    BucketIndex.Entry entry = requireNonNull(open.index().get(span.bucket()));
+    if (entry.to() <= span.from() || entry.from() >= span.to()) {
+      return completedFuture(OffsetRows.growing(span.from()));
+    }
+    FlushReader.Decoding pass = open.reader().slice(entry, span.from(), span.to());
+    return decode(open, pass, 0, _ -> completedFuture(pass.unsorted(span.bucket())));
+  }
+
   @Nullable OffsetRows ifReady(Span span) {
     return cache.ready(Key.of(span));
   }
@@ -82,7 +123,7 @@ final class DecodedRows {
   boolean hasRoomFor(Span span) {
     return cache.has(Key.of(span))
         || (decoding.admits(span.bytes())
-            && (span.files().size() == 1 || joining.admits(joinBytes(span)))
+            && ((span.files().size() == 1 && !span.slice()) || joining.admits(joinBytes(span)))
             && heap.hasRoom(MemoryUse.DECODING, joinBytes(span)));
   }
 
@@ -109,14 +150,22 @@ final class DecodedRows {
 
   private CompletableFuture<OffsetRows> decodeWithOthers(
       Cursors cursors, OpenFile open, int bucket) {
-    List<BucketIndex.Entry> others =
-        cursors.soonNeeded(open).stream()
-            .filter(
-                rows -> rows.bucket() != bucket && !cache.has(Key.of(open.file(), rows.bucket())))
-            .toList();
+    BucketIndex.Entry own = requireNonNull(open.index().get(bucket));
+    List<BucketIndex.Entry> others = new ArrayList<>();
+    long bytes = open.bytes(own);
+    for (BucketIndex.Entry rows : cursors.soonNeeded(open)) {
+      if (rows.bucket() != bucket
+          && !cache.has(Key.of(open.file(), rows.bucket()))
+          && bytes + open.bytes(rows) <= passBytes) {
+        others.add(rows);
+        bytes += open.bytes(rows);
+      }
+    }
     List<BucketIndex.Entry> wanted = new ArrayList<>(others);
-    wanted.add(requireNonNull(open.index().get(bucket)));
-    CompletableFuture<Map<Integer, OffsetRows>> all = decode(open, wanted);
+    wanted.add(own);
+    FlushReader.Decoding pass = open.reader().new Decoding(wanted);
+    CompletableFuture<Map<Integer, OffsetRows>> all =
+        decode(open, pass, bytes, _ -> reads.parse(open.file().key(), pass::finish));
     for (BucketIndex.Entry other : others) {
       var _ = cache.get(Key.of(open.file(), other.bucket()), () -> pick(all, other.bucket()));
     }
@@ -130,24 +179,23 @@ final class DecodedRows {
 
   /**
    * Fetches the ranges side by side. Each is a task of its own, so other readers' work gets a turn.
+   *
+   * @param copiedBytes what {@code finish} takes on top of the pass
    */
-  private CompletableFuture<Map<Integer, OffsetRows>> decode(
-      OpenFile open, List<BucketIndex.Entry> wanted) {
-    FlushReader.Decoding pass = open.reader().new Decoding(wanted);
-    // The rows are copied once more when they are sorted.
-    long heapBytes = pass.memoryBytes() + wanted.stream().mapToLong(open::bytes).sum();
+  private <T> CompletableFuture<T> decode(
+      OpenFile open,
+      FlushReader.Decoding pass,
+      long copiedBytes,
+      Function<Void, CompletableFuture<T>> finish) {
+    long heapBytes = pass.memoryBytes() + copiedBytes;
+    Supplier<CompletableFuture<T>> run =
+        () -> Batched.each(pass.turns(), 1, ranges -> add(open, pass, ranges)).thenCompose(finish);
     return decoding.run(
         pass.memoryBytes(),
         () -> {
           reads.requireRoom(open.file().key(), heapBytes);
-          return heap.runOrRefuse(MemoryUse.DECODING, heapBytes, () -> run(open, pass));
+          return heap.runOrRefuse(MemoryUse.DECODING, heapBytes, run);
         });
-  }
-
-  private CompletableFuture<Map<Integer, OffsetRows>> run(
-      OpenFile open, FlushReader.Decoding pass) {
-    return Batched.each(pass.turns(), 1, ranges -> add(open, pass, ranges))
-        .thenCompose(_ -> reads.parse(open.file().key(), pass::finish));
   }
 
   private CompletableFuture<Void> add(

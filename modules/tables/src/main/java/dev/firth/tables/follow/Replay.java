@@ -186,7 +186,8 @@ public final class Replay implements CommittedRows {
                 timeline -> {
                   cursors.update(timeline.table());
                   return new Search(sources, timeline, bucket).spans(offset, after, mostFiles);
-                });
+                })
+            .thenApply(spans -> rows.sliced(spans, offset));
   }
 
   /** A file may have been collected during the read, because its snapshot expired or was joined. */

@@ -12,6 +12,7 @@ import java.util.Optional;
  *
  * @param files one for each partition that has any of them
  * @param bytes about how much memory they take
+ * @param slice whether the files have more of the bucket's rows than these
  */
 record Span(
     int bucket,
@@ -20,7 +21,8 @@ record Span(
     int schemaId,
     List<FlushedFile> files,
     long bytes,
-    LogTimes times) {
+    LogTimes times,
+    boolean slice) {
   /** A bucket's rows in one file. */
   record Part(FlushedFile file, int schemaId, BucketIndex.Entry rows, long bytes, LogTimes times) {
     static Optional<Part> of(OpenFile open, int bucket) {
@@ -40,6 +42,25 @@ record Span(
 
   long sequence() {
     return files.getFirst().sequence();
+  }
+
+  /**
+   * This span if it takes at most so many bytes, and otherwise slices of half of that. Each slice
+   * costs a pass over the files.
+   */
+  List<Span> sliced(long mostBytes) {
+    if (bytes <= mostBytes) {
+      return List.of(this);
+    }
+    long rowBytes = Math.ceilDiv(bytes, to - from);
+    long rows = Math.max(1, mostBytes / 2 / rowBytes);
+    List<Span> slices = new ArrayList<>();
+    for (long start = from; start < to; start += rows) {
+      long end = Math.min(to, start + rows);
+      slices.add(
+          new Span(bucket, start, end, schemaId, files, (end - start) * rowBytes, times, true));
+    }
+    return slices;
   }
 
   /** Joins the parts whose offsets interleave, and gives the spans that lack no row, in order. */
@@ -72,7 +93,8 @@ record Span(
                 first.schemaId,
                 List.copyOf(files),
                 bytes,
-                LogTimes.union(times)));
+                LogTimes.union(times),
+                false));
       }
     }
     return spans;
