@@ -207,7 +207,7 @@ class Flood:
             self._acknowledged[number] = len(rows)
         return outcome
 
-    def _request(
+    def request(
         self, method: str, path: str, body: str | bytes = "", headers: Mapping[str, str] = {}
     ) -> str:
         self._send(method, path, body, headers)
@@ -234,11 +234,11 @@ class Flood:
         content_type, encode = FORMATS[form]
         body = COMPRESSIONS[compression](encode(rows))
         headers = {"Content-Type": content_type, "Content-Encoding": compression}
-        return self._request("POST", f"/api/tables/{TABLE}/writes?id=w{number}", body, headers)
+        return self.request("POST", f"/api/tables/{TABLE}/writes?id=w{number}", body, headers)
 
     def _post_bomb(self, compression: str) -> str:
         path, headers = f"/api/tables/{TABLE}/writes?id=bomb", {"Content-Encoding": compression}
-        return self._request("POST", path, _bomb(compression), headers)
+        return self.request("POST", path, _bomb(compression), headers)
 
     def _flight(self, codec: str, number: int, rows: Rows) -> str:
         options = flight.FlightCallOptions(
@@ -345,12 +345,12 @@ class Flood:
         table, offsets = self._offsets()
         bucket = random.randrange(BUCKETS)
         path = f"/api/tables/{table}/buckets/{bucket}/rows?offset={offsets[bucket]}&{LARGEST_PAGE}"
-        return self._request("GET", path, headers={"Accept": accept})
+        return self.request("GET", path, headers={"Accept": accept})
 
     def _follow_table(self) -> str:
         table, offsets = self._offsets()
         path = f"/api/tables/{table}/rows?{LARGEST_PAGE}"
-        return self._request("POST", path, json.dumps({"offsets": offsets}))
+        return self.request("POST", path, json.dumps({"offsets": offsets}))
 
     def _consumer(self) -> contextlib.closing[kafka.Consumer]:
         settings = {
@@ -414,7 +414,7 @@ class Flood:
         schema = {"type": "struct", "fields": fields}
         table = {"name": f"t{next(self._numbers)}", "schema": schema, "properties": properties}
         self._send("POST", "/iceberg/v1/namespaces/flood/tables", json.dumps(table))
-        return self._request("GET", f"/iceberg/v1/namespaces/flood/tables/{table['name']}")
+        return self.request("GET", f"/iceberg/v1/namespaces/flood/tables/{table['name']}")
 
     def _properties(self) -> str:
         return self._create(1, {"note": "x" * 5_000_000})
@@ -425,16 +425,16 @@ class Flood:
     def _commit(self) -> str:
         """Of all JSON, empty objects take the most memory for their size."""
         body = f'{{"requirements": [], "updates": [], "more": {_json_list("{}", 300_000)}}}'
-        return self._request("POST", "/iceberg/v1/namespaces/flood/tables/erased", body)
+        return self.request("POST", "/iceberg/v1/namespaces/flood/tables/erased", body)
 
     def _namespace(self) -> str:
         body = {"namespace": [f"n{next(self._numbers)}"], "properties": {"note": "x" * 1_000_000}}
-        return self._request("POST", "/iceberg/v1/namespaces", json.dumps(body))
+        return self.request("POST", "/iceberg/v1/namespaces", json.dumps(body))
 
     def _plan(self) -> str:
         files = _json_list('{"uri": "s3://inputs/' + "x" * 40 + '"}', 12_000_000)
         body = f'{{"table": "{ERASED}", "parts": 1, "inputs": [{files}]}}'
-        return self._request("PUT", f"/api/imports/i{next(self._numbers)}", body)
+        return self.request("PUT", f"/api/imports/i{next(self._numbers)}", body)
 
     def _input_page(self) -> str:
         """The plan is small, and makes the node read the page."""
@@ -443,7 +443,7 @@ class Flood:
             "POST", f"/api/imports/{ERASED}/input-pages", f'{{"inputs": [{files}]}}'
         )
         plan = {"table": ERASED, "parts": 1, "input_pages": [json.loads(stored)["page"]]}
-        return self._request("PUT", f"/api/imports/i{next(self._numbers)}", json.dumps(plan))
+        return self.request("PUT", f"/api/imports/i{next(self._numbers)}", json.dumps(plan))
 
     def _report(self) -> str:
         """Reports a small file with a page that is large once it is unpacked."""
@@ -455,7 +455,7 @@ class Flood:
         store = self.cluster.filesystem()
         pq.write_table(rows, file.removeprefix("s3://"), filesystem=store, compression="zstd")
         report = {"attempt": attempt["attempt"], "files": [file], "uncounted": True}
-        return self._request("PUT", f"{path}/parts/0", json.dumps(report))
+        return self.request("PUT", f"{path}/parts/0", json.dumps(report))
 
     def _post_bad(self, form: str, column: str, count: int) -> str:
         """Text that the column cannot take. One wide character doubles its size in Java."""
@@ -464,20 +464,20 @@ class Flood:
 
     def _written(self) -> str:
         question = {"bucket": 0, "ids": [f"{n:x>256}" for n in range(10_000)]}
-        return self._request("POST", f"/api/tables/{TABLE}/written", json.dumps(question))
+        return self.request("POST", f"/api/tables/{TABLE}/written", json.dumps(question))
 
     def _erase(self) -> str:
         """Writes rows, and erases some of them by the longest condition."""
         number = next(self._numbers)
         rows = inputs.json_array(SHAPES["spread"](number, 1_000_000))
-        self._request("POST", f"/api/tables/{ERASED}/writes?id=w{number}", rows)
+        self.request("POST", f"/api/tables/{ERASED}/writes?id=w{number}", rows)
         body = json.dumps({"where": ["k = 'key-1'", f"text != '{'y' * 16_000}'"]})
-        return self._request("PUT", f"/api/tables/{ERASED}/erasures/e{number}", body)
+        return self.request("PUT", f"/api/tables/{ERASED}/erasures/e{number}", body)
 
     def _long_token(self) -> str:
         number = next(self._numbers)
         long = token(["*", *(f"n{number}.t{n}" for n in range(1_300))])
-        return self._request("GET", f"/api/tables/{TABLE}", "", {"Authorization": f"Bearer {long}"})
+        return self.request("GET", f"/api/tables/{TABLE}", "", {"Authorization": f"Bearer {long}"})
 
 
 @contextlib.contextmanager
