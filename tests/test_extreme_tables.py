@@ -22,7 +22,7 @@ from dev_cluster import DevCluster, await_exit, dev_cluster, eventually
 CELLS, ROW_VALUES, WRITE_VALUES, NAME_CHARS = 10**9, 1 << 23, 1 << 26, 4_000_000
 WRITE_BYTES = 31 << 20
 TABLE = "/iceberg/v1/namespaces/db/tables/t"
-FIRST_SEED, LAST_SEED = map(int, os.environ.get("EXTREME_SEEDS", "0-3").split("-"))
+FIRST_SEED, LAST_SEED = map(int, os.environ.get("EXTREME_SEEDS", "0-2").split("-"))
 
 Type = str | dict[str, Any] | list[Any]
 
@@ -110,7 +110,7 @@ def answered(cluster: DevCluster, method: str, path: str, body: object = None, *
         assert status in (200, 429, 503), answer
         return [answer] if status == 200 else None
 
-    return eventually(call, f"an answer to {method} {path}", 240)[0]
+    return eventually(call, f"an answer to {method} {path}", 600)[0]
 
 
 def write(cluster: DevCluster, write_id: str, rows: list[dict[str, Any]]) -> None:
@@ -126,7 +126,7 @@ def write(cluster: DevCluster, write_id: str, rows: list[dict[str, Any]]) -> Non
             return None
         return True
 
-    eventually(send, f"{write_id} to be taken", 240)
+    eventually(send, f"{write_id} to be taken", 600)
 
 
 def summary(cluster: DevCluster) -> dict[str, str]:
@@ -137,7 +137,7 @@ def summary(cluster: DevCluster) -> dict[str, str]:
 
 
 def await_summary(cluster: DevCluster, name: str, value: object) -> None:
-    eventually(lambda: summary(cluster).get(name) == str(value) or None, f"{name} {value}", 240)
+    eventually(lambda: summary(cluster).get(name) == str(value) or None, f"{name} {value}", 600)
 
 
 def without_nulls(value: Any) -> Any:

@@ -92,7 +92,7 @@ public final class Merger {
               && input.stored.placesOf(inputs.getFirst().stored).isPresent()
               // Many narrow rows would gain too many nulls from a wide file.
               && input.stored.plainBytesAmong(leaves()) - input.stored.plainBytes()
-                  < FULL_PLAIN_BYTES
+                  < fullPlainBytes()
               && input.stored.groupBytesAmong(leaves()) - input.stored.groupBytes()
                   < DECODED_BYTES);
     }
@@ -104,6 +104,10 @@ public final class Merger {
       plainBytes += input.stored.plainBytesAmong(leaves());
       decodedBytes +=
           input.stored.groupBytesAmong(leaves()) + TIME_COPIES * input.stored.timeBytes();
+    }
+
+    long fullPlainBytes() {
+      return Math.min(FULL_PLAIN_BYTES, Merge.mostPlainBytes(leaves()));
     }
 
     int leaves() {
@@ -120,7 +124,7 @@ public final class Merger {
     /** Whether its file should never be merged again, however few bytes it has. */
     boolean isFull() {
       return storedBytes >= MEMORY_BYTES
-          || plainBytes >= FULL_PLAIN_BYTES
+          || plainBytes >= fullPlainBytes()
           || (inputs.size() == 1 && decodedBytes >= DECODED_BYTES);
     }
   }

@@ -151,7 +151,7 @@ final class Column {
     int share = FILE_LEVELS / 4 / columns;
     defs.trim(Math.max(share, 4 * pageLevels(columns)));
     reps.trim(Math.max(share, 4 * pageLevels(columns)));
-    values.trim(Math.max(share, 2 * PAGE_COPIED_BYTES));
+    values.trim(Math.max(share, Math.min(2 * PAGE_COPIED_BYTES, 8 * share)));
   }
 
   void clear() {

@@ -261,6 +261,9 @@ public final class DecodedColumn {
           "The pages of " + leaf.path() + " do not match the footer");
     }
     hasNoNulls = allPresent == levels;
+    if (window != WHOLE) {
+      values.trim(values.size() + values.size() / 8);
+    }
   }
 
   private int[] entryStarts(Bytes dictionary, int entries) {

@@ -16,11 +16,14 @@ public record GroupSize(long bytes) {
 
   private static final long MOST_BYTES = 4 << 20;
 
+  /** Readers decode a group's values at once, which may take four times their size in rows. */
+  private static final long LARGE_BYTES = 16 << 20;
+
   /** A chunk takes about 400 bytes of memory until its file ends, and a quarter of that in it. */
-  private static final int MOST_CHUNKS = 1 << 16;
+  static final int MOST_CHUNKS = 1 << 16;
 
   /** A column with a longer name counts as several, since each group's footer repeats it. */
-  private static final int NAME_CHARS = 64;
+  private static final int NAME_BYTES = 64;
 
   /**
    * From this size on, compaction leaves a file as it is, unless the table asks for more. The
@@ -43,9 +46,11 @@ public record GroupSize(long bytes) {
   }
 
   private static GroupSize of(long fileBytes, long wantedGroups, long leastBytes, Field row) {
-    long columns = Math.max(row.leaves, row.pathChars / NAME_CHARS);
+    long columns = Math.max(row.leaves, row.pathBytes / NAME_BYTES);
     long mostGroups = Math.clamp(MOST_CHUNKS / columns, 1, wantedGroups);
-    long least = Math.max(leastBytes, columns * LEAST_BYTES_PER_COLUMN);
+    long byColumns = Math.min(row.leaves * LEAST_BYTES_PER_COLUMN, LARGE_BYTES);
+    long byNames = row.pathBytes / NAME_BYTES * LEAST_BYTES_PER_COLUMN;
+    long least = Math.max(leastBytes, columns > row.leaves ? byNames : byColumns);
     return new GroupSize(1 + fileBytes / Math.clamp(fileBytes / least, 1, mostGroups));
   }
 
@@ -60,6 +65,6 @@ public record GroupSize(long bytes) {
   }
 
   public boolean mustEnd(long groupBytes) {
-    return groupBytes >= 2 * bytes;
+    return groupBytes >= Math.clamp(LARGE_BYTES, bytes, 2 * bytes);
   }
 }

@@ -49,7 +49,7 @@ public final class Merge implements AutoCloseable {
   /** What a column of the output takes, however few its rows are. */
   private static final long COLUMN_BYTES = 1_500;
 
-  /** A row group ends early once its pages take so much. */
+  /** A row group ends early once its pages and values take so much. */
   private static final long MOST_HELD_BYTES = 32 << 20;
 
   /** A range of one input, by its place among the files. */
@@ -87,8 +87,10 @@ public final class Merge implements AutoCloseable {
   private long groupBytes;
   private long pageBytes;
 
-  /** What the open group's pages take. */
+  /** What the open group's pages take, and about how many bytes of values wait for a page. */
   private long heldBytes;
+
+  private long gatheredBytes;
 
   /** What its dictionaries keep from page to page, in all and by column. */
   private long dictionaryBytes;
@@ -134,6 +136,11 @@ public final class Merge implements AutoCloseable {
       chunks[i] = new Chunk(leaf, workspace, indexed && filteredFields.contains(leaf.field().id));
     }
     chunks[key].markSortKey();
+  }
+
+  /** The most bytes of columns that a merge should take, as each chunk of its output is held. */
+  public static long mostPlainBytes(int columns) {
+    return MOST_HELD_BYTES * GroupSize.MOST_CHUNKS / columns;
   }
 
   /** About how much memory a merge's output takes on the heap, for so many bytes of columns. */
@@ -255,17 +262,19 @@ public final class Merge implements AutoCloseable {
   }
 
   private void move(SortedGroup source) {
-    if (heldBytes >= MOST_HELD_BYTES
+    if (heldBytes + 2 * gatheredBytes >= MOST_HELD_BYTES
         || (last != null
             && groupSize.mayEnd(groupBytes)
             && (groupSize.mustEnd(groupBytes) || !source.continues(last)))) {
       endGroup();
     }
     boolean endPages = indexed && pageBytes >= indexedPageBytes;
+    gatheredBytes = 0;
     for (int i = 0; i < columns.length; i++) {
       if (endPages ? columns[i].defs.size() > 0 : columns[i].pageIsFull(columns.length)) {
         endPage(i);
       }
+      gatheredBytes += columns[i].values.size();
     }
     groupRows += source.nextRows();
     long bytes = source.moveRun(columns, endPageIfFull);

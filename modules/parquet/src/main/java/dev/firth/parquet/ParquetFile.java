@@ -33,6 +33,11 @@ public final class ParquetFile implements AutoCloseable {
   /** What a finished chunk takes in memory, without its pages and its name. */
   private static final int CHUNK_BYTES = 400;
 
+  private static final int FOOTER_BYTES_PER_CHUNK = 100;
+
+  /** Compaction and erasure read no footer of over 16 MiB. */
+  private static final int MOST_FOOTER_BYTES = 12 << 20;
+
   /** What a row's {@code _bucket} and {@code _offset} hold, which its own bytes lack. */
   public record Place(int bucket, long offset) {}
 
@@ -64,6 +69,7 @@ public final class ParquetFile implements AutoCloseable {
   private long addedBytes;
 
   private long heldBytes;
+  private boolean footerIsFull;
   private long mostExcessBytes = Long.MAX_VALUE;
 
   /** The rows' buffers must not change until the file has been copied. */
@@ -118,7 +124,7 @@ public final class ParquetFile implements AutoCloseable {
   }
 
   public boolean isFull() {
-    return excess(heldBytes) > mostExcessBytes;
+    return excess(heldBytes) > mostExcessBytes || footerIsFull;
   }
 
   /**
@@ -197,7 +203,9 @@ public final class ParquetFile implements AutoCloseable {
     }
     groups.add(new RowGroup(rows - groupFirstRow, written));
     groupFirstRow = rows;
-    heldBytes += (long) CHUNK_BYTES * chunks.length + row.pathChars;
+    heldBytes += (long) CHUNK_BYTES * chunks.length + row.pathBytes;
+    long footerBytes = (long) FOOTER_BYTES_PER_CHUNK * chunks.length + row.pathBytes;
+    footerIsFull = (groups.size() + 1) * footerBytes > MOST_FOOTER_BYTES;
   }
 
   /** The file must have a row. */

@@ -1,5 +1,7 @@
 package dev.firth.rowformat;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.io.SerializedString;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -52,8 +54,8 @@ public final class Field {
   /** How many primitive fields this is made of. */
   public final int leaves;
 
-  /** The length of those fields' paths together. A file repeats them for each row group. */
-  public final long pathChars;
+  /** The size of those fields' paths together. A file repeats them for each row group. */
+  public final long pathBytes;
 
   public final Range range;
 
@@ -89,7 +91,7 @@ public final class Field {
     this.childIndexes = nested.isEmpty() ? Map.of() : HashMap.newHashMap(nested.size());
     this.requiredBits = new byte[RowBytes.bitmapBytes(children.length)];
     int below = 0;
-    long chars = 0;
+    long bytesBelow = 0;
     for (int i = 0; i < children.length; i++) {
       NestedField child = nested.get(i);
       String childPath = depth == 0 ? child.name() : path + "." + child.name();
@@ -97,9 +99,9 @@ public final class Field {
       childIndexes.put(child.name(), i);
       requiredBits[i >>> 3] |= (byte) (child.isRequired() ? 1 << (i & 7) : 0);
       below += children[i].leaves;
-      chars += children[i].pathChars;
+      bytesBelow += children[i].pathBytes;
     }
-    this.pathChars = children.length == 0 ? path.length() : chars;
+    this.pathBytes = children.length == 0 ? path.getBytes(UTF_8).length : bytesBelow;
     this.leaves = Math.max(1, below);
     if (kind == Kind.STRUCT) {
       addFormerNames(history, depth == 0);

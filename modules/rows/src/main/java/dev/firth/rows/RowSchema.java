@@ -40,7 +40,7 @@ public final class RowSchema {
   private static final long CELLS_PER_WRITE = 1_000_000_000;
 
   /** Each partition's file repeats the columns' names, so very long ones count as more columns. */
-  private static final int NAME_CHARS_PER_COLUMN = 256;
+  private static final int NAME_BYTES_PER_COLUMN = 256;
 
   private final Schema schema;
   private final PartitionSpec spec;
@@ -72,7 +72,7 @@ public final class RowSchema {
     this.history = history;
     this.columns = StreamLayout.columns(current);
     this.predatesStreams = StreamLayout.hasPositions(current) && !StreamLayout.hasPositions(schema);
-    int asColumns = (int) Math.max(columns, row.pathChars / NAME_CHARS_PER_COLUMN);
+    int asColumns = (int) Math.max(columns, row.pathBytes / NAME_BYTES_PER_COLUMN);
     this.limits = new PartitionLimits(row, current, spec, asColumns);
     this.schema = schema;
     this.spec = spec;

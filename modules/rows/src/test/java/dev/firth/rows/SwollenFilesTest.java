@@ -96,6 +96,22 @@ class SwollenFilesTest {
     assertThat(encode(layout).getFirst().size()).isLessThan(4 << 20);
   }
 
+  /** So many keys are sorted in sections, and each of those ends a row group. */
+  @Test
+  void aFileEndsBeforeItsFooterIsTooLongForAnErasure() {
+    StreamLayout layout = layout(schema(0, optional(10, "é".repeat(1_500_000), struct(100, 1))));
+    byte[] json = json(1_500_000, i -> "'key': '" + i % 2 + "'");
+    ByteBuffer rows = JsonRows.parse(RowSchema.of(layout, 0), json, true).getFirst().bytes();
+    shares.add(new LoggedRows(0, 0, 1_500_000, 0, rows));
+
+    List<EncodedFile> files = encode(layout);
+
+    assertThat(files)
+        .allMatch(file -> StoredFile.footerBytes(ByteBufUtil.getBytes(file.bytes())) < 16 << 20);
+    assertThat(files.stream().mapToLong(file -> file.metrics().recordCount()).sum())
+        .isEqualTo(1_500_000);
+  }
+
   @Test
   void veryLongNamesLowerTheLimitOnPartitions() {
     RowSchema schema =
