@@ -122,8 +122,9 @@ def write(cluster: DevCluster, write_id: str, rows: list[dict[str, Any]]) -> Non
         try:
             urllib.request.urlopen(request, timeout=120).close()
         except urllib.error.HTTPError as refusal:
-            assert refusal.code in (429, 503), refusal.read()
-            return None
+            if refusal.code in (429, 503):
+                return None
+            raise
         return True
 
     eventually(send, f"{write_id} to be taken", 600)

@@ -18,7 +18,9 @@ final class SortedGroup implements Comparable<SortedGroup> {
   /** Pages and row groups end between runs, so a run stays short. */
   private static final int RUN_ROWS = 64;
 
-  private final DecodedColumn[] columns;
+  /** None once all the rows have been given out, as only the last key is still needed. */
+  private DecodedColumn[] columns;
+
   private final int keyColumn;
   private final int offsetColumn;
 
@@ -139,6 +141,7 @@ final class SortedGroup implements Comparable<SortedGroup> {
     if (++next == runs) {
       skipOmitted();
       Arrays.stream(columns).forEach(DecodedColumn::requireAllMoved);
+      columns = new DecodedColumn[0];
     }
     return bytes;
   }
