@@ -174,9 +174,9 @@ def _roll_tables(namespace: str) -> tuple[Table, Table]:
 
 
 def _roll_writers(context: Context) -> None:
-    """The Flight writer is left out, since its waits include the streams that it abandons."""
     wide, produced = _roll_tables(context.setup.namespace)
     work = [HttpWriter(context, wide, f"http-{index}").run for index in range(3)]
+    work += [FlightWriter(context, wide, "flight-0", 40).run]
     work += [OwnClient(context, wide, language).run for language in LANGUAGES]
     work += [partial(produce, context, produced, f"kafka-{index}") for index in range(2)]
     importer = context.spawn(import_again_and_again, context, wide.name, False, False)

@@ -82,6 +82,7 @@ PLANTED: list[tuple[str, dict[str, Event]]] = [
     ("a query got an erased row", {"l2": Load("t", "n", 7, 7.5, "u", 1, 11)}),
     ("a row left the table", {"copy": File("copy", ROWS[:3])}),
     ("a row left the table", {"erasure": Erasure("t", "another", 4)}),
+    ("a row left the table before its erasure", {"erasure": Erasure("t", "guest", 8)}),
     ("an erased robot has left traces", {"erased": replace(ERASED, traces=("f",))}),
     (IN_PART, {"second": found("night", 15, "new")}),
     (IN_PART, {"first": found("night", 13, None), "second": found("current", 15, "old")}),

@@ -16,8 +16,7 @@ from dev_cluster import ROOT
 @pytest.mark.timed
 @pytest.mark.slow
 def test_a_cluster_rolls_forward_back_and_forward_and_keeps_every_promise(tmp_path: Path) -> None:
-    """The store is faster than S3, so that a slow machine does not use up the limit of 5 s."""
-    options = f"--roll --nodes 3 --latency 20-80 --dir {tmp_path}"
+    options = f"--roll --nodes 3 --dir {tmp_path}"
 
     run = subprocess.run([sys.executable, "-m", "audit", *options.split()], cwd=ROOT)
 

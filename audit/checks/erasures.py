@@ -25,6 +25,9 @@ def _check(
     history = histories[loads[0].uuid or ""]
     rows = [x for x in facts.erasable if facts.ranks[x][0] == erasure.robot and x in history.came]
     due = {row for row in rows if _acknowledged(facts, row.tag) < erasure.sent}
+    before = max((x.version for x in loads if x.answered < erasure.sent), default=-1)
+    if any(history.went.get(row, math.inf) <= before for row in rows):
+        yield "a row left the table before its erasure", f"by version {before}"
     hidden = min((x.answered for x in states if x.state in _HIDDEN), default=math.inf)
     for number in {x.version for x in loads if x.sent > hidden} & history.totals.keys():
         if any(history.holds(number, row) for row in due):

@@ -9,7 +9,7 @@ from audit.record import Fault, Note, Produced, Reported
 
 ROLL_LIMIT = 5.0
 
-_FAULTS = "kill", "pause", "wake"
+_FAULTS = "kill", "pause"
 _STEPS = "early finishes refused", "finishes", "old nodes turned away", "records at the new level"
 _LOAD = (
     "acknowledgements over HTTP",

@@ -97,6 +97,10 @@ class Admin:
         self._record(Dropped(metadata["table-uuid"], sent, reply.answered, purge))
         return metadata
 
+    def drop_unless_refused(self) -> bool:
+        """Without a purge, for a table whose changes are not recorded."""
+        return self._call("DELETE", self._path, None, (204, 400, 404)).status != 400
+
     def drop_and_create_now_and_then(self) -> None:
         while self._context.writing(after=self._draw.uniform(8, 25)):
             self.drop(purge=True)

@@ -39,14 +39,23 @@ class Rounds:
         members = [self._context.spawn(self._be_member, protocol) for protocol in PROTOCOLS]
         self._play_round()
         while self._context.writing():
-            purge = self._draw.random() < 0.5
-            if not purge:  # Such a drop is refused during an erasure.
-                self._call("DELETE", "erasures/e")
-            self._admin.drop(purge)
+            if self._draw.random() < 0.5:
+                self._admin.drop(purge=True)
+            else:
+                self._drop_keeping_files()
             self._admin.create()
             self._play_round()
         self._done.set()
         join(members)
+
+    def _drop_keeping_files(self) -> None:
+        """Only an erasure that is under way may refuse that, and only until it is cancelled."""
+        ended = self._call("GET", "erasures/e")["state"] == "erased"
+        if not self._admin.drop_unless_refused():
+            if ended:
+                raise ValueError(f"{self._table.name} refused a drop after its erasure had ended")
+            self._call("DELETE", "erasures/e")
+            self._admin.drop(purge=False)
 
     def _play_round(self) -> None:
         robots, erased = self._write(), self._draw.randrange(_ROBOTS)

@@ -82,13 +82,14 @@ class Faults:
         time.sleep(max(0, until - time.monotonic()))
 
     def around(self, upgrade: Callable[[], None], kinds: Sequence[str], until: float) -> None:
-        """A cell's faults come last, since a lightly loaded cluster then stays one cell."""
-        small = [kind for kind in kinds if kind not in _OF_A_CELL]
+        """In half of the seeds a cell's faults come last, as the cluster then stays one cell."""
+        last = _OF_A_CELL if self._random.random() < 0.5 else ()
+        small = [kind for kind in kinds if kind not in last]
         self._random.shuffle(small)
         self.run(small[: len(small) // 3], 0)
         upgrade()
         self.run(small[len(small) // 3 :], until)
-        self.run([kind for kind in kinds if kind in _OF_A_CELL], 0)
+        self.run([kind for kind in kinds if kind in last], 0)
 
     def _inflict(self, kind: str) -> None:
         cluster, draw = self._cluster, self._random

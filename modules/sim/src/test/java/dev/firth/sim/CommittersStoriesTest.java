@@ -26,6 +26,19 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class CommittersStoriesTest {
   @Stories
   void aCommitterThatAnswersButDoesNotMoveTheHeadIsReplaced(long seed) {
+    assertThat(msToReplaceAStuckCommitter(seed)).isLessThan(Timing.SECOND_COMMITTER_MS + 1_500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The next committer is asked only after 4 s, and must then read and commit",
+      withExceptions = KnownMiss.class)
+  void itIsReplacedWithinFourSeconds() {
+    KnownMiss.assertNoneIn(10, seed -> msToReplaceAStuckCommitter(seed) >= 4_000);
+  }
+
+  /** The time counts from its first flush. */
+  private static long msToReplaceAStuckCommitter(long seed) {
     Story story = new Story(seed, 16);
     Robot robot = new Robot(story.rig.clients(), "robot", Story.TABLE, 50);
     story.world.run(6_000);
@@ -48,9 +61,7 @@ class CommittersStoriesTest {
                         }));
     story.until(() -> story.committer() != first);
 
-    assertThat(story.world.nowMs() - stalledMs)
-        .as("from the first flush")
-        .isLessThan(Timing.SECOND_COMMITTER_MS + 1_500);
+    long tookMs = story.world.nowMs() - stalledMs;
     assertThat(story.total("commit_failovers")).as("its owners find it too slow").isPositive();
     assertThat(story.total("incarnations")).as("before it gives way by itself").isEqualTo(3);
     story.world.run(8_000);
@@ -59,6 +70,7 @@ class CommittersStoriesTest {
     assertThat(story.total("commit_conflicts")).isZero();
     robot.stop();
     story.end();
+    return tookMs;
   }
 
   /** The owner tries its oldest flush itself, and offers later ones to the head's committer. */

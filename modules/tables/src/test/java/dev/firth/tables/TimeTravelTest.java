@@ -13,6 +13,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads by time in history that has been thinned. */
 final class TimeTravelTest extends HistoryFixture {
@@ -141,6 +142,22 @@ final class TimeTravelTest extends HistoryFixture {
 
     assertThatThrownBy(() -> engine().manageSnapshots().rollbackToTime(thenMs).commit())
         .hasMessageContaining("thinned out");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The engine picks the snapshot, and never sends the time",
+      withExceptions = AssertionError.class)
+  void aStreamFromATimeGetsNoEarlierRow() {
+    Map<Long, Long> versions = thinnedVersionsByTime();
+    Table read = cluster.read();
+
+    versions.forEach(
+        (thenMs, version) -> {
+          long first = SnapshotUtil.oldestAncestorAfter(read, thenMs).snapshotId();
+          assertThat(planned(read.newIncrementalAppendScan().fromSnapshotInclusive(first)))
+              .isSubsetOf(appendedAfter(version));
+        });
   }
 
   private List<Snapshot> appendWithoutStreams(Map<String, String> properties, int count) {

@@ -19,7 +19,7 @@ final class LargeFleets {
 
   /** An owner is paused, a committer is killed, and then a tenth of the nodes. */
   static Plan nextFleet(int divisor) {
-    int nodes = 300 / divisor;
+    int nodes = 240 / divisor;
     return new Plan(
         new Site(nodes, Scenario::anySmallMachine, 8, Size.spread(nodes), SCALE, 60_000),
         nextLoad(divisor),
@@ -29,7 +29,7 @@ final class LargeFleets {
           Troubles.pause(trial, trial.ownerOf(trial.hottest()), 30_000);
           trial.run(15_000);
           Troubles.kill(trial, trial.committerOf(trial.hottest().table));
-          trial.run(15_000);
+          trial.run(20_000);
           killAtOnce(trial, nodes / 10);
           trial.run(25_000);
         });
@@ -37,8 +37,8 @@ final class LargeFleets {
 
   static Plan thousandNodes() {
     return new Plan(
-        new Site(1_000, Scenario::anySmallMachine, 8, Size.spread(64), SCALE, 60_000),
-        nextLoad(5),
+        new Site(1_000, Scenario::anySmallMachine, 8, Size.spread(240), SCALE, 60_000),
+        nextLoad(1),
         Limits.PROMISES,
         trial -> {
           trial.run(5_000);
@@ -50,15 +50,15 @@ final class LargeFleets {
   static Plan busyTables(double polled) {
     List<Table> tables = Workload.skewed(new Table("t", 4, 100, 4_000, 1), 3_000, 0.5);
     return new Plan(
-        new Site(16, _ -> Hardware.small(0.8), 8, Size.spread(16), 8, 21_000),
-        new Workload(2_000, 8, tables, polled, List.of(), 1),
+        new Site(16, _ -> Hardware.small(0.8), 8, Size.spread(16), 16, 30_000),
+        new Workload(8_000, 8, tables, polled, List.of(), 1),
         Limits.PROMISES,
         trial -> {
-          trial.run(5_000);
+          trial.run(10_000);
           Troubles.kill(trial, trial.healthyOwner());
-          trial.run(15_000);
+          trial.run(20_000);
           Troubles.pause(trial, trial.healthyOwner(), 30_000);
-          trial.run(15_000);
+          trial.run(20_000);
         });
   }
 

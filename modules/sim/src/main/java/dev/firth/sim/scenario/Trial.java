@@ -346,21 +346,19 @@ final class Trial {
     buckets.addAll(own);
     tables.put(name, own);
     if (tables.size() <= plan.workload().polled() * plan.workload().tables().size()) {
-      poll(name, "");
+      poll(name);
     }
   }
 
-  /** Waits for each next version through a random node, as {@code firth bench} does. */
-  private void poll(TableName name, String etag) {
+  /** Loads the table again and again through a random node, as stock engines do. */
+  private void poll(TableName name) {
     List<String> path = List.of("v1", "namespaces", name.namespace(), "tables", name.name());
-    Map<String, String> headers = Map.of("if-none-match", etag, "prefer", "wait=4");
     ApiRequest load =
-        new ApiRequest("GET", path, Map.of("snapshots", "refs"), headers, new byte[0], Access.OPEN);
+        new ApiRequest(
+            "GET", path, Map.of("snapshots", "refs"), Map.of(), new byte[0], Access.OPEN);
     var _ =
         api.once(node -> node.catalog().handle(load))
-            .handle(
-                (answer, _) -> answer == null ? etag : answer.headers().getOrDefault("ETag", etag))
-            .thenAccept(latest -> world.after(POLL_MS, () -> poll(name, latest)));
+            .whenComplete((_, _) -> world.after(POLL_MS, () -> poll(name)));
   }
 
   private <T> void ask(Function<Node, CompletableFuture<T>> question, Consumer<T> then) {
