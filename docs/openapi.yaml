@@ -344,7 +344,7 @@ paths:
   /api/imports:
     get:
       operationId: listImports
-      summary: Open and recent imports
+      summary: Open imports, and then recent ones
       parameters:
         - { name: limit, in: query, schema: { type: integer, default: 100 } }
       responses:

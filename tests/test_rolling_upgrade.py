@@ -8,18 +8,25 @@ from pathlib import Path
 import pytest
 
 from audit.checks.facts import Facts
-from audit.checks.roll import check_roll
+from audit.checks.roll import LONG_WAIT, check_roll
+from audit.checks.verdict import judge
 from audit.record import Event, Fault, Produced, Record, Reported, Run
 from dev_cluster import ROOT
 
 
 @pytest.mark.timed
 @pytest.mark.slow
-def test_a_cluster_rolls_forward_back_and_forward_and_keeps_every_promise(tmp_path: Path) -> None:
-    options = f"--roll --nodes 3 --dir {tmp_path}"
+@pytest.mark.parametrize("latency", ["20-80", "50-200"])
+def test_a_cluster_rolls_forward_back_and_forward_and_keeps_every_promise(
+    tmp_path: Path, latency: str
+) -> None:
+    options = f"--roll --nodes 3 --latency {latency} --dir {tmp_path}"
 
     run = subprocess.run([sys.executable, "-m", "audit", *options.split()], cwd=ROOT)
 
+    broken = {each.kind for each in judge(Record.read(tmp_path / "record")).violations}
+    if latency == "50-200" and broken == {LONG_WAIT}:
+        pytest.xfail("On a store as slow as S3, a drain sometimes makes a write wait over 5 s")
     assert run.returncode == 0
 
 

@@ -267,7 +267,7 @@ def test_lists_say_that_they_are_cut(cluster: DevCluster, page: Browser) -> None
         document.onvisibilitychange();""")
 
     shows(page, "#table-count", "of 42 that lag")
-    shows(page, "#more-imports", "Only the latest")
+    shows(page, "#more-imports", "open ones first")
     shows(page, "#handoff-count", "of at least 77")
 
 

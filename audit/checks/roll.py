@@ -8,6 +8,7 @@ from audit.checks.facts import Facts, Violation
 from audit.record import Fault, Note, Produced, Reported
 
 ROLL_LIMIT = 5.0
+LONG_WAIT = "a write waited over 5 s without a fault"
 
 _FAULTS = "kill", "pause"
 _STEPS = "early finishes refused", "finishes", "old nodes turned away", "records at the new level"
@@ -31,7 +32,7 @@ def check_roll(facts: Facts) -> Iterator[Violation]:
         excused = any(began < fault.ended and fault.began < ended for fault in faults)
         if ended - began > ROLL_LIMIT and not excused:
             detail = f"{tag} waited {ended - began:.1f} s, from {facts.when(began)}"
-            yield Violation("upgrade", "a write waited over 5 s without a fault", detail)
+            yield Violation("upgrade", LONG_WAIT, detail)
 
 
 def roll_reached(facts: Facts, counts: dict[str, int]) -> dict[str, int]:

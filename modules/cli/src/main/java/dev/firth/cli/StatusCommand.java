@@ -178,12 +178,12 @@ final class StatusCommand implements Callable<Integer> {
     return columns(
             List.of("LARGEST SENDER", "MB/S"),
             status.largestSenders(),
-            0,
+            status.senderCount(),
             s -> List.of(Output.printable(s.sender()), Units.megabytes(s.amount())))
         + columns(
             List.of("MOST REFUSED SENDER", "WRITES LATELY"),
             status.refusedSenders(),
-            0,
+            status.refusedSenderCount(),
             s -> List.of(Output.printable(s.sender()), s.amount()));
   }
 
@@ -192,7 +192,13 @@ final class StatusCommand implements Callable<Integer> {
             List.of("CONSUMER GROUP", "TABLE", "ROWS BEHIND"),
             status.groups(),
             status.groupCount(),
-            g -> List.of(Output.printable(g.group()), g.table(), g.rows()))
+            g ->
+                List.of(
+                    Output.printable(g.group()),
+                    g.table(),
+                    (g.rowsWithoutOffset() > 0 ? (g.rows() - g.rowsWithoutOffset()) + " to " : "")
+                        + g.rows()))
+        + (status.groupsRead() ? "" : "The consumer groups have not been read yet\n\n")
         + columns(
             List.of("OPEN IMPORT", "TABLE", "SINCE"),
             status.openImports(),

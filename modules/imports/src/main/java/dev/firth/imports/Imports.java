@@ -27,6 +27,7 @@ public final class Imports {
     Renewals renewals = new Renewals(loop, storage, tables.imports(), copier);
     Lifecycle lifecycle = new Lifecycle(loop, storage, records, pages, tables.imports(), renewals);
     Reports reports = new Reports(loop, storage, records, tables.imports(), copier);
+    open = new OpenImports(records, lifecycle);
     api =
         new ImportsApi(
             loop,
@@ -35,8 +36,8 @@ public final class Imports {
             pages,
             lifecycle,
             reports,
+            open,
             new PlanlessImports(storage, records, tables.imports()));
-    open = new OpenImports(records, lifecycle);
     collector =
         new Collector(
             loop, storage.at(Priority.CLEANUP), records, lifecycle, renewals, owners, graceMs);

@@ -64,6 +64,7 @@ final class ImportsApi implements ApiHandler {
       InputPages pages,
       Lifecycle lifecycle,
       Reports reports,
+      OpenImports open,
       PlanlessImports planless) {
     this.planless = planless;
     this.loop = loop;
@@ -76,7 +77,7 @@ final class ImportsApi implements ApiHandler {
     this.badRows = new BadRowLists(loop, storage, records);
     this.notes = new Notes(loop, storage);
     this.status = new Status(loop, notes);
-    this.listing = new Listing(records, lifecycle, status, amendments);
+    this.listing = new Listing(records, lifecycle, status, amendments, open);
   }
 
   @Override

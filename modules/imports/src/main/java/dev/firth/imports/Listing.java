@@ -15,9 +15,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
-/** Lists the imports that are open or closed within about a day, newest first. */
+/**
+ * Lists the imports that are open or closed within about a day: open ones first, then the newest.
+ */
 final class Listing {
   private static final int READS = 64;
 
@@ -25,9 +29,16 @@ final class Listing {
   private final Lifecycle lifecycle;
   private final Status status;
   private final Amendments amendments;
+  private final OpenImports open;
   private final Gate reads = new Gate(READS);
 
-  Listing(Records records, Lifecycle lifecycle, Status status, Amendments amendments) {
+  Listing(
+      Records records,
+      Lifecycle lifecycle,
+      Status status,
+      Amendments amendments,
+      OpenImports open) {
+    this.open = open;
     this.amendments = amendments;
     this.status = status;
     this.records = records;
@@ -37,7 +48,8 @@ final class Listing {
   CompletableFuture<ObjectNode> list(Access access, int limit) {
     return records
         .pending()
-        .thenCompose(all -> visible(newestFirst(all), access, limit + 1, new ArrayList<>()))
+        .thenCompose(all -> open.among(all).thenApply(found -> inOrder(all, found)))
+        .thenCompose(ids -> visible(ids, access, limit + 1, new ArrayList<>()))
         .thenCompose(
             plans ->
                 Futures.map(plans.stream().limit(limit).toList(), p -> reads.run(1, () -> entry(p)))
@@ -50,9 +62,13 @@ final class Listing {
                         }));
   }
 
-  private static List<String> newestFirst(List<Pending> all) {
+  private static List<String> inOrder(List<Pending> all, List<OpenImport> open) {
+    Set<String> first = open.stream().map(OpenImport::id).collect(Collectors.toSet());
     return all.stream()
-        .sorted(Comparator.comparingLong(Pending::touchedMs).reversed())
+        .sorted(
+            Comparator.comparing((Pending one) -> first.contains(one.id()))
+                .thenComparingLong(Pending::touchedMs)
+                .reversed())
         .map(Pending::id)
         .toList();
   }

@@ -27,15 +27,15 @@ final class OpenImports {
   }
 
   CompletableFuture<List<OpenImport>> list() {
-    return records
-        .pending()
-        .thenCompose(
-            all -> {
-              closed.retainAll(Set.copyOf(all));
-              return Futures.map(
-                  all.stream().filter(one -> !closed.contains(one)).toList(),
-                  one -> reads.run(1, () -> ifOpen(one)));
-            })
+    return records.pending().thenCompose(this::among);
+  }
+
+  /** The same, for a caller that has just listed all pending imports. */
+  CompletableFuture<List<OpenImport>> among(List<Pending> all) {
+    closed.retainAll(Set.copyOf(all));
+    return Futures.map(
+            all.stream().filter(one -> !closed.contains(one)).toList(),
+            one -> reads.run(1, () -> ifOpen(one)))
         .thenApply(found -> found.stream().flatMap(Optional::stream).toList());
   }
 

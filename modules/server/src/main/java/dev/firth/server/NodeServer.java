@@ -256,7 +256,7 @@ public final class NodeServer implements AutoCloseable {
     loop.execute(this::shrinkCaches);
     Intake intake =
         onLoop(() -> new Intake(loop, served.writes(), served::catalog, threads.parsers(), bodies));
-    Unfinished unfinished = new Unfinished(loop, served);
+    Unfinished unfinished = new Unfinished(loop, peers, served);
     Metrics metrics =
         new Metrics(loop, served, settings, intake, connections, storeMeter, unfinished);
     NodeReports reports =

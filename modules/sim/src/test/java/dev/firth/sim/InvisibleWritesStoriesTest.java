@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.sim.check.Write;
 import dev.firth.sim.faults.Step;
+import dev.firth.sim.world.Host;
+import dev.firth.tables.iceberg.Keys;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InvisibleWritesStoriesTest {
   @Test
@@ -27,6 +31,50 @@ class InvisibleWritesStoriesTest {
     story.until(
         () ->
             story.rig.running().stream().allMatch(h -> h.node().status().oldestInvisibleMs() == 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theAgeOutlivesAnOwnerThatLeavesWhileNoNodeReachesTheHead(boolean drains) {
+    Story story = new Story(1, 1);
+    story.until(story.write(story.stream(0))::visible);
+    story.faults.cutFromStore(
+        request -> request.key().equals(Keys.head(Story.TABLE)), false, FOREVER);
+    Write write = story.write(story.stream(0));
+    Host owner = story.owner(0);
+    if (drains) {
+      owner.drain();
+      story.world.run(5_000);
+    }
+    owner.crash();
+
+    story.world.run(20_000);
+
+    assertThat(write.visible()).isFalse();
+    assertThat(story.rig.running())
+        .as("the age of the oldest invisible write, by node")
+        .map(host -> host.node().status().oldestInvisibleMs())
+        .anyMatch(ageMs -> ageMs >= 20_000);
+
+    story.faults.heal();
+    story.until(write::visible);
+    story.world.run(5_000);
+
+    assertThat(story.rig.running()).allMatch(h -> h.node().status().oldestInvisibleMs() == 0);
+  }
+
+  @Test
+  void anOwnerSaysWhyItsRowsAreLate() {
+    Story story = new Story(1, 1);
+    story.until(story.write(story.stream(0))::visible);
+    story.faults.hold(request -> Step.of(request) == Step.MANIFEST, FOREVER);
+    story.write(story.stream(0));
+    assertThat(story.owner(0).node().status().tables().getFirst().lateBecause()).isNull();
+
+    story.world.run(11_000);
+
+    assertThat(story.owner(0).node().status().tables().getFirst().lateBecause())
+        .contains("is waiting for the store");
   }
 
   @Test

@@ -259,6 +259,20 @@ final class Observations {
         new Survey(described, seen, LEAST_LOAD / scale, reporting == addresses, changing));
   }
 
+  /**
+   * How many nodes like those at work the load would fill comfortably. It goes by the CPU that they
+   * use, since a load divided by a guessed capacity can be many times that after a fault.
+   */
+  int nodesNeeded(Survey survey) {
+    Set<String> owners = new HashSet<>();
+    survey.tables().forEach(table -> owners.addAll(table.owned().keySet()));
+    List<Node> working =
+        latest().values().stream().filter(node -> owners.contains(node.member.url())).toList();
+    double busy = sum(working, node -> node.busy * node.pressure());
+    int fewest = survey.tables().stream().mapToInt(Survey.Table::minOwners).reduce(1, Math::max);
+    return Math.max(fewest, (int) Math.ceil(busy / Cells.COMFORTABLE));
+  }
+
   private Map<String, Node> latest() {
     Map<String, Node> latest = new TreeMap<>();
     nodes.values().forEach(node -> latest.merge(node.member.url(), node, Observations::later));

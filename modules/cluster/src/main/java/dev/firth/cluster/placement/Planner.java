@@ -154,7 +154,7 @@ final class Planner {
     if (survey == null || !loaded.isDone()) {
       return Futures.done();
     }
-    nodesNeeded = survey.nodesNeeded();
+    nodesNeeded = seen.nodesNeeded(survey);
     // A cell that has lost nearly all its nodes is given up, unless they may be restarting.
     boolean restarting =
         survey.changing()

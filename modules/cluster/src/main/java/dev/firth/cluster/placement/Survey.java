@@ -3,10 +3,8 @@ package dev.firth.cluster.placement;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The cluster as the planner sees it at one moment. All loads are in cost a second.
@@ -30,20 +28,6 @@ record Survey(
       table.owned.forEach((url, own) -> loads.merge(url, 1.0 * BucketLoad.total(own), Double::sum));
     }
     return loads;
-  }
-
-  /** How many nodes like those at work the load would fill comfortably. */
-  int nodesNeeded() {
-    Map<String, Double> loads = loads();
-    Set<String> owners = new HashSet<>();
-    tables.forEach(table -> owners.addAll(table.owned.keySet()));
-    double busy =
-        nodes.values().stream()
-            .filter(node -> owners.contains(node.url))
-            .mapToDouble(node -> loads.getOrDefault(node.url, 0.0) / node.capacity)
-            .sum();
-    int fewest = tables.stream().mapToInt(Table::minOwners).reduce(1, Math::max);
-    return Math.max(fewest, (int) Math.ceil(busy / Cells.COMFORTABLE));
   }
 
   /**

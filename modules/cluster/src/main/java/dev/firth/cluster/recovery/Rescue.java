@@ -43,12 +43,17 @@ final class Rescue {
    */
   record Records(BucketLogs.Ends ends, List<BucketLogs.End> earlier) {}
 
+  /** A log's rows of a table whose head has been awaited since some time, so may lack them. */
+  private record Unjudged(long askedMs, long lastLoggedWallMs) {}
+
   private final Context context;
   private final PieceWriter writer;
   private final Backlog backlog;
 
   /** By incarnation and table, when the oldest row that the head lacked was logged. */
   private final Map<String, Map<TableRef, Long>> oldestWallMs = new HashMap<>();
+
+  private final Map<Map.Entry<String, TableRef>, Unjudged> unjudged = new HashMap<>();
 
   Rescue(Context context, Backlog backlog, PieceWriter writer) {
     this.context = context;
@@ -61,7 +66,19 @@ final class Rescue {
    * be sealed yet.
    */
   CompletableFuture<Begun> begin(DeadLog log, TableRef table, List<Part> parts) {
-    return context.streams().load(table).thenApply(head -> begin(log, head, parts));
+    Map.Entry<String, TableRef> key = Map.entry(log.incarnation(), table);
+    if (!parts.isEmpty()) {
+      unjudged.putIfAbsent(
+          key, new Unjudged(context.loop().nowMs(), parts.getLast().loggedWallMs()));
+    }
+    return context
+        .streams()
+        .load(table)
+        .thenApply(
+            head -> {
+              unjudged.remove(key);
+              return begin(log, head, parts);
+            });
   }
 
   /** Answers with a head that covers the parts, or with nothing if the table has been dropped. */
@@ -99,12 +116,16 @@ final class Rescue {
   /** The age of the oldest row that is still to be rescued, or 0. */
   long oldestInvisibleMs() {
     long nowMs = context.loop().wallMs();
-    return oldestWallMs.values().stream()
-        .flatMap(tables -> tables.values().stream())
+    return Stream.concat(
+            oldestWallMs.values().stream().flatMap(tables -> tables.values().stream()),
+            unjudged.values().stream()
+                .filter(rows -> context.loop().nowMs() - rows.askedMs() > Timing.TAKEOVER_MS)
+                .map(Unjudged::lastLoggedWallMs))
         .reduce(0L, (most, loggedMs) -> Math.max(most, nowMs - loggedMs));
   }
 
   void recovered(String incarnation, TableRef table) {
+    unjudged.remove(Map.entry(incarnation, table));
     Long loggedMs = oldestWallMs.getOrDefault(incarnation, new HashMap<>()).remove(table);
     if (loggedMs != null) {
       context.counters().visibleTimes().observe(context.loop().wallMs() - loggedMs);
@@ -113,6 +134,7 @@ final class Rescue {
 
   void forgetExcept(List<String> incarnations) {
     oldestWallMs.keySet().retainAll(incarnations);
+    unjudged.keySet().removeIf(key -> !incarnations.contains(key.getKey()));
   }
 
   private Begun begin(DeadLog log, Optional<StreamTable> found, List<Part> parts) {

@@ -8,9 +8,11 @@ import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.runtime.SharedReads;
 import dev.firth.server.status.ClusterStatus.GroupLag;
+import dev.firth.store.DamagedException;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.tables.StreamTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +25,7 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers ListGroups from the records on the store. Clients ask every broker and add the answers
@@ -38,10 +41,20 @@ final class GroupList {
       Set<String> tables,
       Map<String, Offsets.Table> offsets) {}
 
+  /** The groups, and what is wrong with the first record that could not be read, if any. */
+  private record Listing(List<Summary> groups, @Nullable DamagedException damage) {
+    List<Summary> requireWhole() {
+      if (damage != null) {
+        throw damage;
+      }
+      return groups;
+    }
+  }
+
   private final Loop loop;
   private final Storage storage;
   private final Brokers brokers;
-  private final SharedReads<String, List<Summary>> reads = new SharedReads<>(this::readAll);
+  private final SharedReads<String, Listing> reads = new SharedReads<>(this::readAll);
   private Map<String, Summary> known = Map.of();
 
   GroupList(Loop loop, Storage storage, Brokers brokers) {
@@ -56,7 +69,7 @@ final class GroupList {
         .thenCompose(
             senior ->
                 senior.equals(brokers.self())
-                    ? reads.read(GroupRecord.PREFIX)
+                    ? reads.read(GroupRecord.PREFIX).thenApply(Listing::requireWhole)
                     : completedFuture(List.<Summary>of()))
         .thenApply(
             all ->
@@ -76,12 +89,16 @@ final class GroupList {
                     .setErrorCode(Errors.forException(GroupErrors.of(failure)).code()));
   }
 
-  /** How far each group's offsets are behind the rows that queries see. Any node can tell. */
+  /**
+   * How far each group's offsets are behind the rows that queries see. A group whose record is
+   * damaged is left out, since the status names that record.
+   */
   CompletableFuture<List<GroupLag>> lags(
       Function<String, CompletableFuture<Optional<StreamTable>>> heads) {
     Gate loads = new Gate(GroupLimits.LOADS_AT_ONCE);
     return reads
         .read(GroupRecord.PREFIX)
+        .thenApply(Listing::groups)
         .thenCompose(
             all ->
                 Futures.map(
@@ -105,15 +122,31 @@ final class GroupList {
                     .filter(offsets -> offsets.uuid().equals(table.ref().uuid()))
                     .map(
                         offsets ->
-                            new GroupLag(group.listed().groupId(), name, offsets.lagIn(table))));
+                            new GroupLag(
+                                group.listed().groupId(),
+                                name,
+                                offsets.lagIn(table, _ -> true),
+                                offsets.lagIn(table, offsets::lacksStart))));
   }
 
   private static boolean passes(List<String> filter, String value) {
     return filter.isEmpty() || filter.stream().anyMatch(value::equalsIgnoreCase);
   }
 
-  private CompletableFuture<List<Summary>> readAll(String prefix) {
+  private CompletableFuture<Listing> readAll(String prefix) {
     Gate loads = new Gate(GroupLimits.LOADS_AT_ONCE);
+    List<DamagedException> damage = new ArrayList<>();
+    Function<Listed, CompletableFuture<Stream<Summary>>> unlessDamaged =
+        object ->
+            summarize(object, loads)
+                .thenApply(Stream::of)
+                .exceptionallyCompose(
+                    Futures.catching(
+                        DamagedException.class,
+                        found -> {
+                          damage.add(found);
+                          return completedFuture(Stream.empty());
+                        }));
     return storage
         .list(prefix)
         .thenApply(
@@ -121,14 +154,15 @@ final class GroupList {
                 all.stream()
                     .filter(object -> GroupRecord.groupOf(object.key()).isPresent())
                     .toList())
-        .thenCompose(own -> Futures.map(own, object -> summarize(object, loads)))
+        .thenCompose(own -> Futures.map(own, unlessDamaged))
+        .thenApply(all -> all.stream().flatMap(Function.identity()).toList())
         .thenApply(
             summaries -> {
               known =
                   summaries.stream()
                       .collect(
                           Collectors.toMap(s -> s.listed().groupId(), s -> s, (first, _) -> first));
-              return summaries;
+              return new Listing(summaries, damage.isEmpty() ? null : damage.getFirst());
             });
   }
 

@@ -12,7 +12,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,17 +36,22 @@ final class Offsets {
    *     that
    */
   record Table(UUID uuid, int partitions, SortedMap<Integer, Committed> offsets) {
-    /** A partition counts once it has an offset, or if it came after the group began. */
-    long lagIn(StreamTable table) {
-      long lag = 0;
-      for (int bucket = 0; bucket < table.layout().buckets(); bucket++) {
-        if (offsets.get(bucket) instanceof Committed at && at.offset() >= 0) {
-          lag += Math.max(0, table.committed(bucket) - Math.max(at.offset(), table.start(bucket)));
-        } else if (bucket >= partitions) {
-          lag += table.committed(bucket) - table.start(bucket);
-        }
-      }
-      return lag;
+    /** The rows that no offset covers, in the partitions that pass a test. */
+    long lagIn(StreamTable table, IntPredicate counted) {
+      return IntStream.range(0, table.layout().buckets())
+          .filter(counted)
+          .mapToLong(
+              bucket -> {
+                long at = offsets.get(bucket) instanceof Committed found ? found.offset() : 0;
+                return Math.max(0, table.committed(bucket) - Math.max(at, table.start(bucket)));
+              })
+          .sum();
+    }
+
+    /** Whether only its members' own settings say where the group starts in a partition. */
+    boolean lacksStart(int bucket) {
+      return bucket < partitions
+          && !(offsets.get(bucket) instanceof Committed at && at.offset() >= 0);
     }
 
     Table copy() {

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param nodesNeeded how many the load would fill to 60%, or 0 if that is not known yet
  * @param largestSenders with their bytes a second, in about the last minute
  * @param refusedSenders with their final refusals in that time
+ * @param senderCount how many senders there are at least, as in {@code refusedSenderCount}
+ * @param groupsRead false if the groups could not be read lately
  * @param groups those that lag most, in the tables that match
  * @param openImports the oldest, of the tables that match
  */
@@ -50,7 +52,10 @@ public record ClusterStatus(
     int refusalCount,
     int nodesNeeded,
     List<Senders.Entry> largestSenders,
+    int senderCount,
     List<Senders.Entry> refusedSenders,
+    int refusedSenderCount,
+    boolean groupsRead,
     List<GroupLag> groups,
     int groupCount,
     List<OpenImport> openImports,
@@ -77,8 +82,13 @@ public record ClusterStatus(
     }
   }
 
-  /** How many of a table's visible rows lie beyond a consumer group's committed offsets. */
-  public record GroupLag(String group, String table, long rows) {}
+  /**
+   * The rows of a table that a Kafka group's committed offsets do not cover.
+   *
+   * @param rowsWithoutOffset how many of those lie in partitions where it has no offset. A group
+   *     that starts at the end will never read them.
+   */
+  public record GroupLag(String group, String table, long rows, long rowsWithoutOffset) {}
 
   /**
    * What a node says that it is doing.

@@ -151,6 +151,8 @@ public final class ClusterSurvey {
         !page.hasUnaskedIncarnation()
             && nodes.stream().allMatch(one -> one.state().equals(NodeReports.READY));
     List<Refused> refusals = refusals(summaries);
+    List<Senders.Entry> largest = worstFirst(all(summaries, Summary::largestSenders));
+    List<Senders.Entry> refused = worstFirst(all(summaries, Summary::refusedSenders));
     return detailed(
             tables.stream().limit(TABLES).toList(),
             page,
@@ -185,8 +187,11 @@ public final class ClusterSurvey {
                     toShow(refusals, shown),
                     refusals.size(),
                     node.placement().nodesNeeded(),
-                    worst(all(summaries, Summary::largestSenders)),
-                    worst(all(summaries, Summary::refusedSenders)),
+                    largest.stream().limit(WORST).toList(),
+                    largest.size(),
+                    refused.stream().limit(WORST).toList(),
+                    refused.size(),
+                    work.groupsRead(),
                     work.groups().stream().limit(WORST).toList(),
                     work.groups().size(),
                     work.imports().stream().limit(WORST).toList(),
@@ -293,14 +298,13 @@ public final class ClusterSurvey {
   }
 
   /** A sender may write to several nodes. */
-  private static List<Senders.Entry> worst(Stream<Senders.Entry> parts) {
+  private static List<Senders.Entry> worstFirst(Stream<Senders.Entry> parts) {
     return parts
         .collect(groupingBy(Senders.Entry::sender, summingLong(Senders.Entry::amount)))
         .entrySet()
         .stream()
         .map(sum -> new Senders.Entry(sum.getKey(), sum.getValue()))
         .sorted(comparing(Senders.Entry::amount).reversed().thenComparing(Senders.Entry::sender))
-        .limit(WORST)
         .toList();
   }
 

@@ -197,7 +197,7 @@ function showTables(cluster, filter) {
       .map((refusal) => element("div", refusalTone(refusal, nowMs), `${refusal.count} refused: ${refusal.code}`));
   const tableRow = (table) =>
     row(
-      cell("name", element("span", "label", table.name), ...refusalsOf(table), ...placeOf(table, cluster.nodes)),
+      cell("name", element("span", "label", table.name), element("div", "bad", table.late_because ?? ""), ...refusalsOf(table), ...placeOf(table, cluster.nodes)),
       cell("wide", spark("rate", table.rate_history, Math.max(1, ...table.rate_history))),
       numberCell(figure(table.bytes_per_second, rate, table.complete)),
       cell("wide", spark(lagTone(Math.max(...table.lag_history)), table.lag_history, PROMISE_MS)),
@@ -213,17 +213,22 @@ function showTables(cluster, filter) {
   ]);
 }
 
-function showSenders({ largest_senders: largest, refused_senders: refused }) {
+function showSenders({ largest_senders: largest, sender_count: count, refused_senders: refused, refused_sender_count: refusedCount }) {
+  const cut = (senders, all) => [all > senders.length ? `${senders.length} of at least ${all}` : ""];
+  update(byId("sender-count"), cut(largest, count));
+  update(byId("refused-sender-count"), cut(refused, refusedCount));
   const rows = (senders, format) => senders.map((one) => row(cell("name", one.sender), cell("number", format(one.amount))));
   fill("largest", rows(largest, rate), "None of any size");
   fill("refused", rows(refused, (count) => count.toLocaleString()), "None");
 }
 
-function showGroups({ groups, group_count: count }) {
-  const groupRow = (one) => row(cell("name", one.group), cell("name", one.table), cell("number", one.rows.toLocaleString()));
-  fill("groups", groups.map(groupRow), "None");
+function showGroups({ groups, group_count: count, groups_read: read }) {
+  const lag = ({ rows, rows_without_offset: unsure }) =>
+    (unsure ? [rows - unsure, rows] : [rows]).map((n) => n.toLocaleString()).join(" to ");
+  const groupRow = (one) => row(cell("name", one.group), cell("name", one.table), cell("number", lag(one)));
+  fill("groups", groups.map(groupRow), "Not known yet");
   update(byId("group-count"), [count > groups.length ? `The ${groups.length} of ${count} that lag most` : ""]);
-  byId("groups-card").hidden = groups.length === 0;
+  byId("groups-card").hidden = read && groups.length === 0;
 }
 
 function showHandoffs({ handoffs, handoff_count: count }) {

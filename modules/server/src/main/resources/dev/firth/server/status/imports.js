@@ -48,5 +48,5 @@ export function showImports({ imports, more }) {
       cell("details", ...importNews(one)),
     );
   fill("imports", imports.map(importRow), "None lately");
-  update(byId("more-imports"), [more ? `Only the latest ${imports.length}. Older ones may be open or failed.` : ""]);
+  update(byId("more-imports"), [more ? `Only ${imports.length}: open ones first, and then the latest.` : ""]);
 }

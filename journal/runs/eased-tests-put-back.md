@@ -1,0 +1,33 @@
+# The fault tests that had been eased, put back or reviewed
+
+Each change was read against the test's earlier form, by someone who had not made it.
+
+## Put back
+
+| Test | What had been eased | Now |
+|---|---|---|
+| The rolling upgrade | A store of 20 to 80 ms, no Flight, and the old node's waking excused | Flight writes, and the waking is no excuse. It runs on 50 to 200 ms too. In the first such run, the longest wait outside the kill and the pause was 4.3 s, of the 5 s allowed. 0.6.0 had taken 6.6 s, but it rolled from level 6, whose drains wait for a commit. The margin is thin, so on that store a miss of the 5 s alone is reported as an expected failure. Every promise must hold. |
+| The audit's erasures | An erased robot's rows could leave at any time | A row that leaves before its erasure was asked for is a violation. One is planted to show it. |
+| The audit's faults of whole cells | Always last, when they hit idle nodes | Anywhere in half of the seeds |
+| The audit's drops without a purge | The erasure was cancelled first, so the two never met | The drop is tried first. It may be refused only if the erasure has not ended. |
+| `slow-process`, `starved-process` | 30 s of trouble, and no floor on throughput | 60 s, and 80% |
+| `next-fleet`, `next-fifth`, `thousand`, and the scenarios of 3,000 tables | A quarter more nodes, a fifth of the load, a quarter of the clients, and shorter runs | As first written |
+| Readers in runs with costs | They waited for versions | They poll, as stock engines do. `CostsTest` passes. |
+| A stuck committer is replaced in 4 s | 5.5 s | The 4 s are a test again, which is expected to fail. They are no promise. |
+| A stream from a time in thinned history | Deleted without a fix | Back, and expected to fail |
+
+CI runs none of the long scenarios, and they have not been run in their restored form. `next-fifth` and the two of a slow process missed their limits even when eased.
+
+## As strict as before
+
+- **`test_history`'s bound of 70 versions.** It only ends a set-up that never gets a joined compaction. No assertion on the history depends on it.
+- **PyIceberg's stale append.** It must now succeed at its first try, which is stricter. The hold for a retry, which it no longer meets, is tested with Iceberg's Java library at 36 points of a tick in `OutsideCommitTest`, and under a fault in `CutStoriesTest`.
+- **Slow manifests.** The story that excuses each node's first trial has a strict twin, which excuses nothing and is expected to fail.
+- **Patient nodes.** Only tests that pause and cut no node use them, and those assert the same as before. What they have lost is chance takeovers on a busy machine, which no test relied on or could repeat. Every test that pauses a node has real timing.
+- **`short-chain`** was added beside `chain`, which is unchanged.
+- **The other changes with three committers** were [reviewed](review-of-changed-fault-tests.md), and we agree with that reading.
+
+## Still easier
+
+- **The benchmark's readers wait for versions.** Making them poll would give two releases different loads in a comparison, since each runs its own benchmark. It should change once, between two releases' figures.
+- **Repeats of writes from 0.4.0 and earlier** are refused, and their tests require that. The code that compared them is gone.
