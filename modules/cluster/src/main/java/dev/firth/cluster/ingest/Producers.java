@@ -36,7 +36,11 @@ final class Producers {
   private record Cached(
       CompletableFuture<Long> highest,
       @Nullable CompletableFuture<List<Digest>> digests,
-      long sinceMs) {}
+      long sinceMs,
+      @Nullable Gap refused) {}
+
+  /** A batch that was refused for good, because the records before its start are missing. */
+  private record Gap(long start, long hash) {}
 
   private final OwnedBucket bucket;
   private final OwnedTable table;
@@ -90,7 +94,8 @@ final class Producers {
     } else if (ProducerIds.epoch(number) < ProducerIds.epoch(highest)) {
       table.log().answer(fenced(highest), callback);
     } else if (table.takes(batch.basis())
-        && !follows(number - batch.rowCount(), highest, answeredThrough)) {
+        && !follows(number - batch.rowCount(), highest, answeredThrough)
+        && !goesOnAfterGap(writer, batch, highest, answeredThrough)) {
       table.log().answer(outOfSequence(highest), callback);
     } else {
       Runnable beforeLogging =
@@ -140,6 +145,24 @@ final class Producers {
         || (highest == 0 && start == answeredThrough);
   }
 
+  /**
+   * A restore can leave a gap, which fails one batch. Most producers then begin a new epoch, but
+   * KafkaJS gives its next records the same numbers. That shows that it has given the batch up.
+   */
+  private boolean goesOnAfterGap(String writer, Share batch, long highest, long answeredThrough) {
+    Gap gap = new Gap(ProducerIds.number(batch.id()) - batch.rowCount(), batch.batch().hash());
+    if (gap.start() < highest || gap.start() != answeredThrough) {
+      return false;
+    }
+    Cached known = requireNonNull(cache.get(writer));
+    if (known.refused() instanceof Gap refused && refused.start() == gap.start()) {
+      return refused.hash() != gap.hash();
+    }
+    cache.putLast(
+        writer, new Cached(known.highest(), known.digests(), table.context().loop().nowMs(), gap));
+    return false;
+  }
+
   private CompletableFuture<Long> highestOf(String writer, String id) {
     if (cache.get(writer) instanceof Cached known && !known.highest().isCompletedExceptionally()) {
       return known.highest();
@@ -154,7 +177,9 @@ final class Producers {
     CompletableFuture<List<Digest>> digests = known.digests();
     if (digests == null || digests.isCompletedExceptionally()) {
       digests = bucket.ids().lastDigests(id);
-      cache.putLast(writer, new Cached(known.highest(), digests, table.context().loop().nowMs()));
+      cache.putLast(
+          writer,
+          new Cached(known.highest(), digests, table.context().loop().nowMs(), known.refused()));
     }
     return digests;
   }
@@ -184,7 +209,7 @@ final class Producers {
   }
 
   private void remember(String writer, CompletableFuture<Long> highest) {
-    cache.putLast(writer, new Cached(highest, null, table.context().loop().nowMs()));
+    cache.putLast(writer, new Cached(highest, null, table.context().loop().nowMs(), null));
   }
 
   private Answer answerRepeat(Share batch, Sighting seen, Sighting hash) {

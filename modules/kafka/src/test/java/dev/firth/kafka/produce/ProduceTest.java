@@ -83,6 +83,23 @@ class ProduceTest {
     assertThat(offsetOf(1, topic, batch(1, 1, "{}"))).isEqualTo(4);
   }
 
+  /** As KafkaJS does after a restore. */
+  @Test
+  void aProducerThatGivesUpABatchAfterAGapGoesOnUnderItsNumbers() throws Exception {
+    String topic = "test.gap";
+    cluster.createTable(topic, "n int", BY_PRODUCER);
+    assertThat(offsetOf(0, topic, batch(0, 0, "{}"))).isEqualTo(0);
+
+    for (int node : List.of(0, 1)) {
+      assertThat(errorOf(node, topic, batch(0, 5, "{}")))
+          .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+    assertThat(offsetOf(1, topic, batch(0, 5, "{ }"))).isEqualTo(1);
+    assertThat(offsetOf(0, topic, batch(0, 5, "{ }"))).isEqualTo(1);
+    assertThat(offsetOf(0, topic, batch(0, 6, "{}"))).isEqualTo(2);
+    assertThat(errorOf(0, topic, batch(0, 1, "{}"))).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
   @Test
   void anEpochThatBeginsWithLoggedRecordsIsRefused() throws Exception {
     String topic = "test.renumbered";
