@@ -2,6 +2,8 @@ package dev.firth.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
+import java.net.Socket;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +12,13 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +51,24 @@ class SearchByTimeTest {
     assertThat(search(-2_000, -1_000, -1_500, -2, -1, 0, -1, 1)).isEqualTo(5);
     assertThat(search(1, 2)).isEqualTo(0);
     assertThat(search(-2, -1)).isEqualTo(NONE);
+  }
+
+  /** librdkafka asks for the highest timestamp in a version that has no such search. */
+  @Test
+  void aTimeWithAMeaningThatThisVersionLacksIsRefused() throws Exception {
+    var partition = new ListOffsetsPartition().setTimestamp(ListOffsetsRequest.MAX_TIMESTAMP);
+    var topic = new ListOffsetsTopic().setName(create()).setPartitions(List.of(partition));
+    var request =
+        ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
+            .setTargetTimes(List.of(topic))
+            .build((short) 6);
+
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.kafkaPort(0))) {
+      var answer = (ListOffsetsResponseData) Probes.ask(socket, request);
+
+      assertThat(answer.topics().getFirst().partitions().getFirst().errorCode())
+          .isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+    }
   }
 
   @Test

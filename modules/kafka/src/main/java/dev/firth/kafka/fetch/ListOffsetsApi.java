@@ -17,6 +17,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -24,6 +25,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
@@ -110,7 +112,11 @@ public final class ListOffsetsApi {
                     .setTimestamp(found.timestampMs())
                     .setLeaderEpoch(withEpoch ? shift.epochIn(table.join().origin()) : -1))
         .exceptionally(
-            error -> answer.setErrorCode(TopicErrors.of(error, ReadErrors.RETRY).code()));
+            error ->
+                answer.setErrorCode(
+                    Futures.cause(error) instanceof UnsupportedVersionException
+                        ? Errors.UNSUPPORTED_VERSION.code()
+                        : TopicErrors.of(error, ReadErrors.RETRY).code()));
   }
 
   private CompletableFuture<Position> find(StreamTable table, int bucket, long timeMs) {
@@ -118,6 +124,9 @@ public final class ListOffsetsApi {
       return reader.earliest(table.ref(), bucket).thenApply(Position::at);
     } else if (timeMs == ListOffsetsRequest.LATEST_TIMESTAMP) {
       return reader.latest(table.ref(), bucket).thenApply(Position::at);
+    } else if (timeMs < 0) {
+      // Later versions give other negative times meanings, such as the highest timestamp.
+      throw Errors.UNSUPPORTED_VERSION.exception();
     }
     return search.find(table, bucket, timeMs, loop.nowMs() + ANSWER_MS);
   }
