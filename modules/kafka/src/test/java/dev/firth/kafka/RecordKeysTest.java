@@ -13,7 +13,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A table's key is {@code _key}. */
+/** Records' keys, and tables' keys. */
 @Timeout(120)
 class RecordKeysTest {
   @Test
@@ -70,6 +70,27 @@ class RecordKeysTest {
       }
       assertThatThrownBy(producer.send(new ProducerRecord<>(topic, "", "no JSON"))::get)
           .hasMessageContaining("key is empty");
+    }
+  }
+
+  @Test
+  void onlyAProducersRecordLacksTheTablesKey() throws Exception {
+    String topic = "test.keyed";
+    try (KafkaCluster cluster = new KafkaCluster(1);
+        var producer =
+            new KafkaProducer<>(cluster.config(), new StringSerializer(), new StringSerializer())) {
+      cluster.createTable(
+          topic,
+          "robot string",
+          Map.of("firth.bucketing", "producer", "firth.bucket-key", "robot", "firth.buckets", "1"));
+
+      producer.send(new ProducerRecord<>(topic, "{\"robot\": \"r1\"}")).get();
+      cluster.write(topic, "{\"robot\": \"r2\", \"_timestamp\": \"2027-01-05T12:00:00Z\"}");
+      try (var consumer = Consumers.of(topic, cluster.config())) {
+        var records = take(consumer, 2);
+        assertThat(records).map(ConsumerRecord::key).containsExactly(null, "r2");
+        assertThat(records.getFirst().headers()).isEmpty();
+      }
     }
   }
 

@@ -210,11 +210,23 @@ public final class KafkaRows implements SentRow<RuntimeException> {
         part(
             KafkaColumns.VALUE, () -> record.value() != null, to -> putCounted(record.value(), to)),
         part(KafkaColumns.TIMESTAMP, () -> record.timestampMs() >= 0, this::putTimestamp),
-        part(KafkaColumns.HEADERS, () -> !record.headers().isEmpty(), this::putHeaders),
+        part(KafkaColumns.HEADERS, this::storesHeaders, this::putHeaders),
         part(KafkaColumns.TOMBSTONE, () -> record.value() == null, to -> to.putByte(1)),
         // Consumers get this column in place of the value, so only a rescue may fill it.
         part(WriteRules.BAD_ROW_COLUMN, () -> false, _ -> {}),
         standIn);
+  }
+
+  /**
+   * Consumers get the table's key for another writer's row. An empty list of headers tells them
+   * that the row is a record which had no key.
+   */
+  private boolean storesHeaders() {
+    return !record.headers().isEmpty() || (record.key() == null && bucketKey >= 0 && !keyedByKey());
+  }
+
+  private boolean keyedByKey() {
+    return columns.children[bucketKey].name.equals(KafkaColumns.KEY);
   }
 
   private Part part(String column, BooleanSupplier isPresent, Consumer<Bytes> encoder) {

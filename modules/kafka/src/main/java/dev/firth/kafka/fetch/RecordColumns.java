@@ -74,11 +74,17 @@ final class RecordColumns {
   @Nullable ByteBuffer key(ByteBuffer rows, int rowAt) {
     int produced = producedKey(rows, rowAt);
     int at = find(rows, rowAt, bucketKey);
-    if (produced >= 0 || at < 0 || find(rows, rowAt, timestamp) >= 0) {
+    if (produced >= 0 || at < 0 || isKeyless(rows, rowAt)) {
       return bytes(rows, produced);
     }
     Field field = row.children[bucketKey];
     return isBytes(field) ? bytes(rows, at) : UTF_8.encode(JsonRowWriter.keyText(field, rows, at));
+  }
+
+  /** Whether a row without {@code _key} is a producer's. Those have headers, if only none. */
+  private boolean isKeyless(ByteBuffer rows, int rowAt) {
+    return find(rows, rowAt, timestamp) >= 0
+        && (headers < 0 || key == bucketKey || find(rows, rowAt, headers) >= 0);
   }
 
   /** A table's key cannot be null, so a rescue puts an empty one where the record had none. */
