@@ -92,12 +92,14 @@ public final class CreateTopicsApi {
         Map.of("name", name.name(), "schema", SCHEMA, "properties", propertiesOf(topic));
     String namespace = name.namespace().replace('.', '\u001f');
     if (checkOnly) {
-      return call("HEAD", Map.of(), caller, namespace, "tables", name.name())
+      Map<String, Object> staged = new HashMap<>(table);
+      staged.put("stage-create", true);
+      return call("POST", staged, caller, namespace, "tables")
           .thenAccept(
               answer -> {
-                if (answer.status() != 404) {
+                // A missing namespace would be made, if the token allows that.
+                if (answer.status() != 404 || !caller.allows(Access.Scope.ADMIN, null)) {
                   requireSuccess(answer);
-                  throw new ProduceException(Errors.TOPIC_ALREADY_EXISTS, name + " exists");
                 }
               });
     }

@@ -2,6 +2,7 @@ package dev.firth.kafka.produce;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.firth.kafka.KafkaCluster;
 import dev.firth.runtime.Futures;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.junit.jupiter.api.AfterAll;
@@ -123,6 +125,27 @@ class CreateTopicsTest {
     create(table, name, value);
 
     assertThat(load(table)).doesNotContain(name, "max-snapshot-age-ms");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "checked.a, firth.latest-by, nothing, false",
+    "checked.b, firth.retention.ms, 5000, false",
+    "checked.c, retention.ms, 5000, true",
+    "made.d, firth.latest-by, nothing, false",
+    "made.e, retention.ms, 5000, true"
+  })
+  void aCheckAgreesWithTheCreation(String name, String setting, String value, boolean sound)
+      throws Exception {
+    create("beside_" + name.replace('.', '_'), "segment.bytes", "1");
+    var topic = List.of(new NewTopic(name, 1, (short) 1).configs(Map.of(setting, value)));
+    var onlyCheck = new CreateTopicsOptions().validateOnly(true);
+
+    assertThat(catchThrowable(admin.createTopics(topic, onlyCheck).all()::get) == null)
+        .isEqualTo(sound);
+    assertThat(admin.listTopics().names().get()).doesNotContain(name);
+    assertThat(catchThrowable(admin.createTopics(topic).all()::get) == null).isEqualTo(sound);
+    assertThatThrownBy(admin.createTopics(topic, onlyCheck).all()::get).isNotNull();
   }
 
   private static void create(String table, String name, String value) throws Exception {

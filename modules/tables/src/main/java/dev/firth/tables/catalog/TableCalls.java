@@ -133,7 +133,9 @@ final class TableCalls {
     if (!creation.staged()) {
       request.audit().changing("create table", name.toString(), List.of());
     }
-    return vacancy(name, sender)
+    // Staging serves to check a table too, so its own faults come before a missing namespace.
+    return (creation.staged() ? lifecycle.check(name, creation.table()) : Futures.done())
+        .thenCompose(_ -> vacancy(name, sender))
         .thenCompose(
             vacancy ->
                 lifecycle

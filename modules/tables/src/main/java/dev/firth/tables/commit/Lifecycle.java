@@ -6,8 +6,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.firth.runtime.Futures;
 import dev.firth.tables.Head;
+import dev.firth.tables.LatestRows;
 import dev.firth.tables.Owners;
 import dev.firth.tables.head.StoredHead;
+import dev.firth.tables.iceberg.Definition;
 import dev.firth.tables.iceberg.Keys;
 import dev.firth.tables.iceberg.Metadata;
 import dev.firth.tables.rules.NewTable;
@@ -93,7 +95,7 @@ public final class Lifecycle {
                     root,
                     null,
                     TableRules.empty(root, new UUID(0, 0), table, SortOrder.unsorted())))
-        .thenAccept(_ -> {});
+        .thenAccept(admitted -> LatestRows.under(Definition.of(name, admitted), null, 0));
   }
 
   /** The change that puts a staged table into a vacancy. */
