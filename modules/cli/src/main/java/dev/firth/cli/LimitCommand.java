@@ -20,16 +20,22 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "limit",
     description =
-        "Limits the rows that each node takes from a key or for a namespace. Without arguments, lists the limits.",
+        "Limits the rows that each node takes from the tokens of a key or a subject, or for a namespace. Without arguments, lists the limits.",
     footer = {
       "",
       "Examples:",
       "  firth limit key '*' 500kB/s",
+      "  firth limit subject gateways 5MB/s",
       "  firth limit namespace lab 20MB/s",
       "  firth limit namespace lab none"
     })
 final class LimitCommand implements Callable<Integer> {
-  @Parameters(index = "0", arity = "0..1", paramLabel = "KIND", description = "key or namespace.")
+  @Parameters(
+      index = "0",
+      arity = "0..1",
+      paramLabel = "KIND",
+      description =
+          "key, subject or namespace. A key is that of a token's --key, and not of the rows.")
   @Nullable Kind kind;
 
   @Parameters(
@@ -55,6 +61,10 @@ final class LimitCommand implements Callable<Integer> {
       JsonNode answer = kind == null ? client.api().get("/api/access") : change(client.api(), kind);
       List<Rate> all = Json.MAPPER.treeToValue(answer, AccessApi.Rules.class).rates();
       output.print(all, () -> describe(all));
+      if (kind == Kind.KEY && !"none".equals(rate)) {
+        System.err.println(
+            "This limits only tokens that were made with --key. Limit a shared token by its subject.");
+      }
     }
     return 0;
   }

@@ -16,7 +16,10 @@ public record AccessRules(
   private static final int MAX_NAME_LENGTH = 256;
   public static final AccessRules NONE = new AccessRules(FORMAT, 0, "", List.of(), List.of());
 
-  /** As the name of a rate, it stands for each key or namespace that has no rate of its own. */
+  /**
+   * As the name of a rate, it stands for each key, subject or namespace that has no rate of its
+   * own.
+   */
   static final String EACH = "*";
 
   /**
@@ -69,7 +72,10 @@ public record AccessRules(
     }
   }
 
-  /** Limits the bytes of rows that one node takes from a key's tokens, or for a namespace. */
+  /**
+   * Limits the bytes of rows that one node takes from a key's or a subject's tokens, or for a
+   * namespace.
+   */
   public record Rate(Kind kind, String name, long bytesPerSecond) {
     Selector selector() {
       return new Selector(kind, name);
@@ -117,8 +123,8 @@ public record AccessRules(
 
   public AccessRules withRate(Rate rule) {
     require(
-        rule.kind() == Kind.KEY || rule.kind() == Kind.NAMESPACE,
-        "A rate is for a key or a namespace");
+        rule.kind() != Kind.ID && rule.kind() != Kind.HOLD,
+        "A rate is for a key, a subject or a namespace. A token without a subject has the subject token:ID");
     requireName(rule.name());
     require(
         rule.name().equals(EACH) || !rule.name().contains(EACH),

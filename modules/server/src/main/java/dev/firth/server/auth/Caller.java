@@ -169,7 +169,9 @@ public record Caller(
    * the table is not known, only the key's rate applies.
    */
   public RateLimiter.@Nullable Excess trySpend(@Nullable TableName table, long bytes) {
-    return credential == null ? null : credential.policy().rates().spend(key, table, bytes);
+    return credential == null
+        ? null
+        : credential.policy().rates().spend(credential.with(key), table, bytes);
   }
 
   /** As {@link #trySpend}, but throws {@link ErrorCode#OVERLOADED}. */
@@ -193,7 +195,9 @@ public record Caller(
 
   /** How many bytes of rows the caller's rates allow now. */
   public long spendable(TableName table) {
-    return credential == null ? Long.MAX_VALUE : credential.policy().rates().available(key, table);
+    return credential == null
+        ? Long.MAX_VALUE
+        : credential.policy().rates().available(credential.with(key), table);
   }
 
   public void requireValid() {

@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Credential(
     String id, @Nullable String subject, long issuedAtMs, String signer, Policy policy) {
+  RateLimiter.Sender with(@Nullable String key) {
+    return new RateLimiter.Sender(key, subjectOrId());
+  }
+
   /** The subject by which owners and revocations know it, which a token that names none has too. */
   String subjectOrId() {
     return subject == null || subject.isEmpty() ? Access.TOKEN_SUBJECT + id : subject;

@@ -27,7 +27,7 @@ public final class RateCharge {
       caller.spend(table, bytes);
       admitted = true;
     } else if (bytes > countedBytes && caller.credential() instanceof Credential credential) {
-      credential.policy().rates().add(caller.key(), table, bytes - countedBytes);
+      credential.policy().rates().add(credential.with(caller.key()), table, bytes - countedBytes);
     }
     countedBytes = Math.max(countedBytes, bytes);
   }

@@ -16,9 +16,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Token buckets for keys and namespaces. Each holds one second of its rate. A write passes while
- * none of its buckets is in debt, so one of any size can pass, and later ones wait for it. Safe for
- * any thread.
+ * Token buckets for tokens' keys and subjects, and for namespaces. Each holds one second of its
+ * rate. A write passes while none of its buckets is in debt, so one of any size can pass, and later
+ * ones wait for it. Safe for any thread.
  */
 public final class RateLimiter {
   private static final double SECOND_NS = 1e9;
@@ -33,6 +33,9 @@ public final class RateLimiter {
               .formatted(rate.kind().text(), rate.name(), rate.bytesPerSecond(), waitMs));
     }
   }
+
+  /** What a token says of its holder. */
+  record Sender(@Nullable String key, String subject) {}
 
   private static final class Bucket {
     final Rate rate;
@@ -74,12 +77,12 @@ public final class RateLimiter {
   }
 
   /** Counts a write against its rates and returns null, unless one of them is exceeded. */
-  @Nullable Excess spend(@Nullable String key, @Nullable TableName table, long bytes) {
+  @Nullable Excess spend(Sender sender, @Nullable TableName table, long bytes) {
     if (rates.isEmpty()) {
       return null;
     }
     long nowNs = clockNs.getAsLong();
-    List<Bucket> applying = bucketsOf(key, table, nowNs);
+    List<Bucket> applying = bucketsOf(sender, table, nowNs);
     for (Bucket bucket : applying) {
       double left = bucket.take(0, nowNs);
       if (left < 0) {
@@ -92,22 +95,22 @@ public final class RateLimiter {
   }
 
   /** Counts more bytes of a write that has passed. */
-  void add(@Nullable String key, TableName table, long bytes) {
+  void add(Sender sender, TableName table, long bytes) {
     long nowNs = clockNs.getAsLong();
-    bucketsOf(key, table, nowNs).forEach(bucket -> bucket.take(bytes, nowNs));
+    bucketsOf(sender, table, nowNs).forEach(bucket -> bucket.take(bytes, nowNs));
   }
 
   /** How many bytes would pass now. */
-  long available(@Nullable String key, TableName table) {
+  long available(Sender sender, TableName table) {
     long nowNs = clockNs.getAsLong();
-    return bucketsOf(key, table, nowNs).stream()
+    return bucketsOf(sender, table, nowNs).stream()
         .mapToLong(bucket -> (long) bucket.take(0, nowNs))
         .min()
         .orElse(Long.MAX_VALUE);
   }
 
   /** A namespace's rate covers those nested in it. */
-  private List<Bucket> bucketsOf(@Nullable String key, @Nullable TableName table, long nowNs) {
+  private List<Bucket> bucketsOf(Sender sender, @Nullable TableName table, long nowNs) {
     if (nowNs - sweptNs > SWEEP_NS) {
       sweptNs = nowNs;
       buckets
@@ -115,9 +118,10 @@ public final class RateLimiter {
           .removeIf(bucket -> bucket.take(0, nowNs) >= (double) bucket.rate.bytesPerSecond());
     }
     List<Bucket> found = new ArrayList<>(2);
-    if (key != null) {
-      addBucket(new Selector(Kind.KEY, key), nowNs, found);
+    if (sender.key() != null) {
+      addBucket(new Selector(Kind.KEY, sender.key()), nowNs, found);
     }
+    addBucket(new Selector(Kind.SUBJECT, sender.subject()), nowNs, found);
     String namespace = table == null ? "" : table.namespace();
     for (int end = namespace.length(); end > 0; end = namespace.lastIndexOf('.', end - 1)) {
       addBucket(new Selector(Kind.NAMESPACE, namespace.substring(0, end)), nowNs, found);

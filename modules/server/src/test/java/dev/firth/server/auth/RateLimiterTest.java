@@ -25,6 +25,13 @@ class RateLimiterTest {
   }
 
   @Test
+  void aTokenThatManyShareIsLimitedByItsSubject() {
+    limiter.enforce(AccessRules.NONE.withRate(new Rate(Kind.SUBJECT, "ana", 1_000)).rates());
+
+    assertThat(takenInTenSeconds(null, "lab.a")).isBetween(11_000L, 11_100L);
+  }
+
+  @Test
   void aNamespaceSharesOneRateWithThoseNestedInIt() {
     limiter.enforce(List.of(new Rate(Kind.NAMESPACE, "lab", 1_000)));
 
@@ -37,12 +44,13 @@ class RateLimiterTest {
     TableName table = TableName.parse("fleet.a");
     Rate rate = new Rate(Kind.KEY, "r1", 1_000);
     limiter.enforce(List.of(rate));
-    assertThat(limiter.spend("r1", table, 101_000)).isNull();
+    assertThat(limiter.spend(new RateLimiter.Sender("r1", "ana"), table, 101_000)).isNull();
 
     nowNs += TimeUnit.SECONDS.toNanos(70);
     limiter.enforce(List.of(rate, new Rate(Kind.KEY, "r2", 5)));
 
-    assertThat(limiter.spend("r1", table, 1).waitMs()).isEqualTo(30_000);
+    assertThat(limiter.spend(new RateLimiter.Sender("r1", "ana"), table, 1).waitMs())
+        .isEqualTo(30_000);
   }
 
   /** Offers 100 bytes every millisecond, to the tables in turn. */
@@ -51,7 +59,13 @@ class RateLimiterTest {
     for (int ms = 0; ms < 10_000; ms++) {
       nowNs += 1_000_000;
       taken +=
-          limiter.spend(key, TableName.parse(tables[ms % tables.length]), 100) == null ? 100 : 0;
+          limiter.spend(
+                      new RateLimiter.Sender(key, "ana"),
+                      TableName.parse(tables[ms % tables.length]),
+                      100)
+                  == null
+              ? 100
+              : 0;
     }
     return taken;
   }
