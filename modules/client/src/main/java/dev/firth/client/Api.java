@@ -57,6 +57,9 @@ public final class Api {
   /** How long it has to say so. This doubles with the call's timeout. */
   private static final Duration FIRST_PULSE_TIMEOUT = Duration.ofMillis(Timeouts.SILENT_MS);
 
+  /** For how many of those an answer that has begun may stand still. */
+  private static final int STILL_PULSES = 4;
+
   private final HttpClient http;
   private final Nodes nodes;
   private final Supplier<@Nullable String> token;
@@ -147,7 +150,7 @@ public final class Api {
       FirthException failure;
       try {
         HttpResponse<String> response =
-            send(node, request(node, method, path, body, timeout), watches ? pulseTimeout : null);
+            send(node, request(node, method, path, body, timeout), pulseTimeout, watches);
         if (!response.uri().getHost().equals(node.uri().getHost())
             && response.headers().firstValue(Frames.CLUSTER_HEADER).isEmpty()) {
           throw new ConnectException("a proxy at " + response.uri().getHost() + " needs its name");
@@ -256,31 +259,30 @@ public final class Api {
     return request.build();
   }
 
-  private HttpResponse<String> send(Node node, HttpRequest request, @Nullable Duration pulseTimeout)
-      throws IOException {
-    try {
-      return pulseTimeout != null
-          ? sendWatching(node, request, pulseTimeout)
-          : node.http(http).send(request, BodyHandlers.ofString());
-    } catch (InterruptedException e) {
-      throw Waits.interrupted(e);
-    }
-  }
-
-  /** A machine that is gone sends no reset, so only a second request tells it from a busy one. */
-  private HttpResponse<String> sendWatching(Node node, HttpRequest request, Duration pulseTimeout)
-      throws IOException, InterruptedException {
-    CompletableFuture<HttpResponse<String>> answer =
-        node.http(http).sendAsync(request, BodyHandlers.ofString());
+  /**
+   * A machine that is gone sends no reset, so only a second request tells it from a busy one. That
+   * says nothing of the first one's connection, so an answer that has begun must keep coming.
+   */
+  private HttpResponse<String> send(
+      Node node, HttpRequest request, Duration pulseTimeout, boolean watches) throws IOException {
+    WatchedBody body = new WatchedBody();
+    CompletableFuture<HttpResponse<String>> answer = node.http(http).sendAsync(request, body);
     try {
       while (!endsWithin(answer, QUIET)) {
-        HttpRequest pulse = request(node, "GET", "/health", null, pulseTimeout);
-        CompletableFuture.anyOf(answer, node.http(http).sendAsync(pulse, BodyHandlers.discarding()))
-            .get();
+        if (body.hasStoodStillFor(pulseTimeout.multipliedBy(STILL_PULSES))) {
+          throw new HttpTimeoutException("its answer stopped halfway");
+        } else if (watches) {
+          HttpRequest pulse = request(node, "GET", "/health", null, pulseTimeout);
+          CompletableFuture.anyOf(
+                  answer, node.http(http).sendAsync(pulse, BodyHandlers.discarding()))
+              .get();
+        }
       }
       return answer.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+    } catch (InterruptedException e) {
+      throw Waits.interrupted(e);
     } finally {
       answer.cancel(true);
     }

@@ -15,6 +15,9 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients that start while the only node is down. Each try asks for the token, and is counted. */
 class ApiTest {
@@ -66,6 +69,34 @@ class ApiTest {
     try (FirthClient client = FirthClient.connect(settings)) {
       assertThatThrownBy(client.bulkImport("night")::status)
           .hasMessageStartingWith("Cannot reach " + url);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(60)
+  void anAnswerThatStopsHalfwayIsAskedForAgain(boolean unattended) throws IOException {
+    node.createContext("/health", exchange -> exchange.sendResponseHeaders(204, -1));
+    node.createContext(
+        "/api/status",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 2);
+          exchange.getResponseBody().write('{');
+          exchange.getResponseBody().flush();
+          if (tries.getAndIncrement() > 0) {
+            exchange.getResponseBody().write('}');
+            exchange.close();
+          }
+        });
+    placeholder.close();
+    node.bind(address, 0);
+    node.start();
+
+    try (FirthClient client = FirthClient.connect(url)) {
+      Api api = unattended ? client.api().unattended() : client.api();
+
+      assertThat(api.get("/api/status").isObject()).isTrue();
+      assertThat(tries).hasValue(2);
     }
   }
 
