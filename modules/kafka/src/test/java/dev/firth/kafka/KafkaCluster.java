@@ -43,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -63,6 +64,7 @@ public final class KafkaCluster implements AutoCloseable {
   private final List<NodeServer> servers = new ArrayList<>();
   private final List<Integer> ports = new ArrayList<>();
   private final Map<Integer, Loop> loops = new HashMap<>();
+  private final Map<Integer, Loop> pulses = new HashMap<>();
   private final @Nullable Tokens tokens;
   private final @Nullable Tls tls;
   private final Addresses addresses;
@@ -208,8 +210,15 @@ public final class KafkaCluster implements AutoCloseable {
 
   /** A copy of the store as it is at one instant. */
   public MemoryStore backUp() {
-    MemoryStore copy = new MemoryStore(System::currentTimeMillis);
-    MemoryStore from = store;
+    return copyOf(store);
+  }
+
+  /** A new store, whose objects have the time of this call. */
+  public static MemoryStore copyOf(MemoryStore from) {
+    return copy(from, new MemoryStore(System::currentTimeMillis));
+  }
+
+  private static MemoryStore copy(MemoryStore from, MemoryStore copy) {
     synchronized (from) {
       for (var page = from.list("", "").join();
           !page.isEmpty();
@@ -226,15 +235,48 @@ public final class KafkaCluster implements AutoCloseable {
   /** Kills the nodes, and starts them at the same addresses on a backup, as the manual says. */
   public void restore(MemoryStore backup) throws IOException {
     servers.forEach(NodeServer::close);
-    servers.clear();
-    store = backup;
     try (Threads threads = new Threads()) {
       Loop loop = threads.protocol();
       Futures.enter(loop, () -> new RestoreRecorder(loop, new Storage(loop, backup)).mark()).join();
     }
+    startOn(backup);
+  }
+
+  /** Kills any nodes that run, and starts them at the same addresses on this store. */
+  public void startOn(MemoryStore other) throws IOException {
+    servers.forEach(NodeServer::close);
+    servers.clear();
+    store = other;
     for (int node = 0; node < ports.size(); node++) {
       start(node, 1_000);
     }
+  }
+
+  /** Drains the nodes, and gives their store. */
+  public MemoryStore stop() {
+    servers.forEach(server -> server.drain().join());
+    return store;
+  }
+
+  /** Copies a backup over the store while the only node hangs, and wakes that afterwards. */
+  public MemoryStore restoreUnderHungNode(MemoryStore backup) throws InterruptedException {
+    CountDownLatch hung = new CountDownLatch(2);
+    CompletableFuture<Void> wake = new CompletableFuture<>();
+    for (Loop loop : List.of(loop(0), requireNonNull(pulses.get(0)))) {
+      loop.execute(
+          () -> {
+            hung.countDown();
+            wake.join();
+          });
+    }
+    hung.await();
+    for (var page = store.list("", "").join(); !page.isEmpty(); page = store.list("", "").join()) {
+      store.delete(page.stream().map(Listed::key).toList()).join();
+    }
+    copy(backup, store);
+    Thread.sleep(4_000);
+    wake.complete(null);
+    return store;
   }
 
   /** Waits until a table's head has a bucket's rows below an offset. */
@@ -319,7 +361,11 @@ public final class KafkaCluster implements AutoCloseable {
             this::storeFor);
     servers.add(server);
     server.start(
-        new KafkaListener(address(kafkaPort(node))), services -> loops.put(node, services.loop()));
+        new KafkaListener(address(kafkaPort(node))),
+        services -> {
+          loops.put(node, services.loop());
+          pulses.put(node, services.threads().pulse());
+        });
   }
 
   private static InetSocketAddress address(int port) {

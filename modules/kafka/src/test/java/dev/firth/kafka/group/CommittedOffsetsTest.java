@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CommittedOffsetsTest extends GroupStories {
   private static final String KEY = "groups/alerts.json";
@@ -207,6 +208,17 @@ class CommittedOffsetsTest extends GroupStories {
     joinAlone();
 
     assertThat(cluster.offsets(node, 0, 3)).containsExactly(base, base);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Such a member sends the same requests as one of a new group",
+      withExceptions = AssertionError.class)
+  void aGroupThatTheBackupLacksSkipsNoRowThoughItsMembersHaveRestarted() {
+    long base = restore();
+    joinAlone();
+
+    assertThat(cluster.offsets(node, 0)).containsExactly(base);
   }
 
   @Test
