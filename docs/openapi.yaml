@@ -49,6 +49,7 @@ paths:
                   inferred_ids: { type: array, items: { type: integer }, description: 'If it did so only for the columns that it added, their field IDs' }
                   untyped_columns: { type: array, items: { type: integer }, description: The field IDs of columns that are strings only because an import found them empty }
                   knows_former: { type: boolean, description: "True if the `former` table was dropped, and false if a restore has removed it" }
+                  former_dropped_ms_ago: { type: integer, description: "How long ago the `former` table was dropped, if it was" }
                   schema_id: { type: integer }
                   earlier_schemas: { type: array, items: { type: object }, description: "Up to 16 that stored some values otherwise, latest first. Absent if there are none" }
                   revision: { type: integer, description: Rises with each change of the schema or the partition spec }
@@ -699,7 +700,7 @@ paths:
 
   /api/access/rates/{kind}/{name}:
     parameters:
-      - { name: kind, in: path, required: true, schema: { enum: [key, namespace] } }
+      - { name: kind, in: path, required: true, schema: { enum: [key, subject, namespace] } }
       - { name: name, in: path, required: true, schema: { type: string, maxLength: 256 } }
     put:
       operationId: setRate

@@ -53,6 +53,35 @@ def test_a_write_that_the_client_cannot_convert_is_set_aside(
     assert client.writer(table).written("r", {later: ROW}) == [True]
 
 
+def test_writes_from_before_a_drop_do_not_enter_the_next_table_of_the_name(
+    cluster: DevCluster, client: firth.Client, table: str, tmp_path: Path
+) -> None:
+    def remake() -> None:
+        client.drop_table(table)
+        client.create_table(table, SCHEMA, key="robot")
+
+    client.create_table(table, SCHEMA, key="robot")
+    with client.spooled_writer(table, tmp_path) as writer:
+        writer.write(ROW)
+        writer.flush()
+        remake()
+        writer.write(ROW)
+        writer.flush()
+    with offline(table, tmp_path) as writer:
+        old = writer.write(ROW | {"robot": "old"})
+    remake()
+
+    with client.spooled_writer(table, tmp_path) as writer:
+        writer.write(ROW | {"robot": "new"})
+        with pytest.raises(firth.FirthError, match="made again"):
+            writer.flush()
+        assert [write.id for write in writer.refused()] == [old]
+        assert cluster.read(table, 1)["robot"].to_pylist() == ["new"]
+        writer.resend_refused()
+        writer.flush()
+    assert cluster.read(table, 2).num_rows == 2
+
+
 @pytest.mark.parametrize("name", ["python", "not-the-key"])
 def test_a_stored_write_is_not_refused_for_a_column_that_was_dropped_since(
     cluster: DevCluster, client: firth.Client, table: str, tmp_path: Path, name: str

@@ -93,6 +93,12 @@ class Table:
         answer = self.cluster.call("GET", f"{self.path}?former={former_uuid}")
         return bool(answer.get("knows_former", True))
 
+    def dropped_s_ago(self, former_uuid: str) -> float | None:
+        """How long ago an earlier table of this name was dropped. None if a restore removed it."""
+        answer = self.cluster.call("GET", f"{self.path}?former={former_uuid}")
+        ago_ms = answer.get("former_dropped_ms_ago")
+        return None if ago_ms is None else float(ago_ms) / 1000
+
     def require_writable(self, unused_id: str) -> None:
         """Sends a write of no rows, which fails only if the link, the token or the table does."""
         self.post(unused_id, b"")

@@ -20,6 +20,7 @@ from firth._restores import RestoreWatch
 from firth._spool import stored
 from firth._spool.segment import Record
 from firth._spool.spool import Spool
+from firth._spool.times import Moment
 from firth._table import Table
 from firth._timeouts import backoff_s
 from firth._write import Write
@@ -31,6 +32,10 @@ _LONGEST_PAUSE_S = 5.0
 _MISFITS = ("invalid", "too_large")
 # The codes that may be a write's own fault. Any other says that the table is out of reach.
 _OWN_FAULTS = (*_MISFITS, "id_reused", "forbidden", "conflict")
+_REMADE = (
+    "The table has been dropped and made again since this was written."
+    " Resend the refused writes if they belong in the new one"
+)
 _AFTER_DAMAGE = (
     "Later writes go on. If you have a whole copy of the file, close the writer and put it back"
 )
@@ -116,6 +121,7 @@ class Sender:
         self.trouble = None
         self._ids.fit(table.first_seen_buckets)
         self._spool.rewind()
+        self._set_aside_if_remade(table)
         self._restores = self._restores.successor(table)
         pipeline = Pipeline(table, Outcomes(lambda _: None), self._ids, self._restores)
         try:
@@ -125,6 +131,19 @@ class Sender:
             if pipeline.has_given_up() and not self._settled:
                 # The link may be too slow for the first write.
                 self._cluster.give_up_after_s *= 2
+
+    def _set_aside_if_remade(self, table: Table) -> None:
+        """Writes that were made for a table that has been dropped must not enter its successor."""
+        former, asked = self._restores.latest.table_uuid, Moment.now()
+        if former in ("", table.uuid) or (ago_s := table.dropped_s_ago(former)) is None:
+            return
+        while self._spool.bytes_before(asked.minus(ago_s)) > 0 and (record := self._spool.read()):
+            if record.intact:
+                self._set_aside(record, "stale_table", _REMADE)
+            else:
+                self._skip(record)
+            self._spool.remove(record)
+        self._spool.save_acknowledged(self._restores.latest.replaced_by(table).save())
 
     def _send_all(self, table: Table, pipeline: Pipeline) -> None:
         window: deque[_Sent] = deque()

@@ -135,11 +135,14 @@ final class RestoreWatch {
     return String.join("\n", lines);
   }
 
-  void load(TableName name, String saved) {
+  /** Gives the table that was watched, if any. */
+  @Nullable UUID load(TableName name, String saved) {
     List<String> lines = saved.lines().toList();
-    if (!lines.isEmpty()) {
-      latestIn(new TableRef(UUID.fromString(lines.get(0)), name))
-          .load(lines.subList(1, lines.size()));
+    if (lines.isEmpty()) {
+      return null;
     }
+    UUID watched = UUID.fromString(lines.get(0));
+    latestIn(new TableRef(watched, name)).load(lines.subList(1, lines.size()));
+    return watched;
   }
 }

@@ -1,21 +1,28 @@
 package dev.firth.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.firth.client.schema.StoredWrite;
+import dev.firth.client.spool.AppendTimes.Moment;
 import dev.firth.client.spool.Entry;
 import dev.firth.client.spool.Spool;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
+import dev.firth.wire.TableRef;
 import dev.firth.wire.Timeouts;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +36,17 @@ final class SpoolSender {
   private static final System.Logger LOG = System.getLogger(SpooledWriter.class.getName());
   private static final int WINDOW_WRITES = 4096;
   private static final long WINDOW_BYTES = 16 << 20;
+
+  /** The stored bytes that all spools may have under way. They are many times larger as values. */
+  private static final long PROCESS_BYTES = Runtime.getRuntime().maxMemory() / 64;
+
+  private static final AtomicInteger RUNNING = new AtomicInteger();
   private static final long LONGEST_PAUSE_MS = 5_000;
   private static final String AFTER_DAMAGE =
       ". Later writes go on. If you have a whole copy of the file, close the writer and put it back";
+
+  private static final String REMADE =
+      "The table has been dropped and made again since this was written. Resend the refused writes if they belong in the new one";
 
   private record Sent(Entry entry, CompletableFuture<?> outcome) {}
 
@@ -42,6 +57,11 @@ final class SpoolSender {
   private final Semaphore hurry = new Semaphore(0);
   private Duration patience;
   private RestoreWatch restores = new RestoreWatch(this::reportLoss);
+
+  /** The table that the name last led to, in any run. */
+  private @Nullable UUID reached;
+
+  private long windowBytes = WINDOW_BYTES;
   private long settled;
   private Failures refusals = new Failures();
   private volatile @Nullable TableLayout layout;
@@ -62,7 +82,7 @@ final class SpoolSender {
     this.table = table;
     this.patience = patience;
     this.connect = connect;
-    restores.load(TableName.parse(table), spool.inheritedAcknowledged());
+    reached = restores.load(TableName.parse(table), spool.inheritedAcknowledged());
     FirthException inherited = spool.inheritedFailure();
     if (inherited != null) {
       refusals.add(inherited);
@@ -70,6 +90,7 @@ final class SpoolSender {
   }
 
   void start() {
+    RUNNING.incrementAndGet();
     Thread thread = new Thread(this::run, "firth-spool");
     thread.setDaemon(true);
     thread.start();
@@ -115,7 +136,8 @@ final class SpoolSender {
       settled = 0;
       try {
         attempt();
-      } catch (IOException | RuntimeException e) {
+      } catch (IOException | RuntimeException | OutOfMemoryError e) {
+        windowBytes = e instanceof OutOfMemoryError ? Math.max(1, windowBytes() / 2) : windowBytes;
         String reason = e instanceof FirthException ? e.getMessage() : e.toString();
         if (trouble == null && !stopped) {
           LOG.log(Level.WARNING, "Writes to " + table + " wait in the spool: " + reason);
@@ -125,6 +147,11 @@ final class SpoolSender {
         await(hurry, Timeouts.backoffMs(failures, LONGEST_PAUSE_MS, ThreadLocalRandom.current()));
       }
     }
+    RUNNING.decrementAndGet();
+  }
+
+  private long windowBytes() {
+    return Math.min(windowBytes, PROCESS_BYTES / RUNNING.get());
   }
 
   private static void await(Semaphore bell, long timeoutMs) {
@@ -143,6 +170,7 @@ final class SpoolSender {
       writer.requireWritable();
       trouble = null;
       spool.rewind();
+      setAsideIfRemade(writer);
       sendAll(writer);
     } finally {
       if (writer.outbox.hasHalted() && settled == 0 && patience.toDays() == 0) {
@@ -151,6 +179,29 @@ final class SpoolSender {
       }
       writer.outbox.disconnect();
     }
+  }
+
+  /** Writes that were made for a table that has been dropped must not enter its successor. */
+  private void setAsideIfRemade(TableWriter writer) throws IOException {
+    TableRef current = writer.layout().table();
+    if (reached != null && !reached.equals(current.uuid())) {
+      Moment asked = Moment.now();
+      OptionalLong agoMs = writer.droppedMsAgo(reached);
+      if (agoMs.isPresent()) {
+        while (spool.hasRecordBefore(asked.minus(agoMs.getAsLong()))) {
+          Entry entry = requireNonNull(spool.read());
+          if (entry.state() == Entry.State.INTACT) {
+            setAside(entry, new FirthException(ErrorCode.STALE_TABLE, REMADE));
+          } else {
+            skip(entry);
+          }
+          spool.remove(entry);
+        }
+        restores.latestIn(new TableRef(reached, current.name())).clear();
+        spool.saveAcknowledged(restores.save(current));
+      }
+    }
+    reached = current.uuid();
   }
 
   private void sendAll(TableWriter writer) throws IOException {
@@ -166,7 +217,7 @@ final class SpoolSender {
         bytes -= window.element().entry().data().length;
         settle(window.remove(), writer);
       }
-      Entry next = window.size() < WINDOW_WRITES && bytes < WINDOW_BYTES ? spool.read() : null;
+      Entry next = window.size() < WINDOW_WRITES && bytes < windowBytes() ? spool.read() : null;
       if (next == null) {
         await(work, Long.MAX_VALUE);
       } else {

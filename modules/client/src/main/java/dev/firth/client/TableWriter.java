@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -201,6 +203,12 @@ public final class TableWriter {
   /** Sends a write of no rows, which fails only if the link, the token or the table does. */
   void requireWritable() {
     api.postLines(table.writesPath(ids.unused()), new byte[0]);
+  }
+
+  /** How long ago an earlier table of this name was dropped. Empty if a restore removed it. */
+  OptionalLong droppedMsAgo(UUID former) {
+    JsonNode ago = api.get(table.path() + "?former=" + former).path("former_dropped_ms_ago");
+    return ago.isNumber() ? OptionalLong.of(ago.asLong()) : OptionalLong.empty();
   }
 
   private CompletableFuture<WriteResult> writeValues(@Nullable String id, Iterable<?> given) {

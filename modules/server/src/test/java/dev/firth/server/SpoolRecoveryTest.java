@@ -203,6 +203,28 @@ final class SpoolRecoveryTest {
     }
   }
 
+  @Test
+  void writesFromBeforeADropDoNotEnterTheNextTableOfTheName() throws Exception {
+    cluster.createTable("t.remade", 1);
+    try (SpooledWriter writer = client.spooledWriter("t.remade", folder)) {
+      writer.write(ROW);
+      writer.flush(PATIENCE);
+    }
+    leaveInSpool("t.remade", new StoredWrite("w@0:1", ROW).encode());
+    client.catalog().dropTable("t.remade");
+    cluster.createTable("t.remade", 1);
+
+    try (FirthClient robot = FirthClient.connect(cluster.url(0));
+        SpooledWriter writer = robot.spooledWriter("t.remade", folder)) {
+      writer.write(ROW);
+
+      assertThatThrownBy(() -> writer.flush(PATIENCE)).hasMessageContaining("made again");
+      assertThat(writer.refused()).map(SpooledWriter.Refused::id).containsExactly("w@0:1");
+      assertThat(robot.table("t.remade").write(ROW).join().parts().getFirst().offset())
+          .isEqualTo(10_000_000_001L);
+    }
+  }
+
   private static void awaitTrouble(SpooledWriter writer) {
     while (true) {
       try {

@@ -48,6 +48,7 @@ public final class Spool implements Closeable {
   private final Object appending = new Object();
 
   private final List<Segment> segments = new ArrayList<>();
+  private final AppendTimes appendTimes = new AppendTimes();
   private final List<Segment> held = new ArrayList<>();
   private @Nullable FirthException inherited;
   private String inheritedAcknowledged = "";
@@ -154,6 +155,11 @@ public final class Spool implements Closeable {
     return appendedBytes - removedBytes;
   }
 
+  /** Whether the oldest record may be from before a moment. Those of earlier runs may be. */
+  public synchronized boolean hasRecordBefore(AppendTimes.Moment moment) {
+    return removedBytes < appendTimes.firstAfter(moment, appendedBytes);
+  }
+
   /** Returns once the record is on the disk. */
   public void append(byte[] data) throws IOException {
     synchronized (appending) {
@@ -179,6 +185,7 @@ public final class Spool implements Closeable {
     for (Segment segment : held) {
       segment.heldUntil = 0;
       segments.add(segment);
+      appendTimes.add(appendedBytes);
       appendedBytes += segment.size;
     }
     held.clear();
@@ -208,6 +215,7 @@ public final class Spool implements Closeable {
       long bytes = (long) Segment.HEADER_BYTES + data.length;
       segment.size += bytes;
       segment.confirm(segment.size);
+      appendTimes.add(appendedBytes);
       appendedBytes += bytes;
       if (segment.size >= segmentBytes) {
         segment.seal();

@@ -22,6 +22,7 @@ import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.Compiled;
 import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.Targets;
+import dev.firth.store.Listed;
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.commit.HeadWaits;
@@ -33,7 +34,6 @@ import dev.firth.wire.TableName;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -66,7 +66,11 @@ final class TableApi {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> untypedColumns,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> rules,
       List<Address> nodes,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean knowsFormer) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean knowsFormer,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long formerDroppedMsAgo) {}
+
+  /** What the cluster knows of an earlier table of a name. Both are null if nobody asked. */
+  private record Former(@Nullable Boolean known, @Nullable Long droppedMsAgo) {}
 
   private record Printed(RawValue schema, RawValue spec) {}
 
@@ -108,26 +112,32 @@ final class TableApi {
     return Futures.both(
         targets.lookUp(nameIn(request, caller)),
         knows(request.query().get("former")),
-        (target, knowsFormer) ->
+        (target, former) ->
             printed
                 .computeIfAbsent(target.compiled(), _ -> loop.compute(() -> print(target)))
                 .thenCombine(
                     withEarlier
                         ? earlier(target)
                         : CompletableFuture.completedFuture(List.<RawValue>of()),
-                    (text, earlier) -> describe(target, text, earlier, knowsFormer.orElse(null))));
+                    (text, earlier) -> describe(target, text, earlier, former)));
   }
 
-  /** A table that took a write keeps its buckets' records when it is dropped. */
-  private CompletableFuture<Optional<Boolean>> knows(@Nullable String former) {
+  /** A table that took a write keeps its buckets' records, which its drop is the last to put. */
+  private CompletableFuture<Former> knows(@Nullable String former) {
     if (former == null) {
-      return CompletableFuture.completedFuture(Optional.empty());
+      return CompletableFuture.completedFuture(new Former(null, null));
     } else if (!former.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")) {
       throw invalid("'former' must be a table's UUID, in lower case");
     }
     return node.storage()
         .listPage(BucketRecords.PREFIX + former + "/", "")
-        .thenApply(records -> Optional.of(!records.isEmpty()));
+        .thenApply(
+            records ->
+                records.stream()
+                    .map(Listed::modifiedMs)
+                    .max(Long::compare)
+                    .map(closedMs -> new Former(true, Math.max(0, node.wallMs() - closedMs)))
+                    .orElse(new Former(false, null)));
   }
 
   private static Printed print(Target target) {
@@ -155,8 +165,7 @@ final class TableApi {
     return new RawValue(new String(Json.write(tree), UTF_8));
   }
 
-  private Description describe(
-      Target target, Printed text, List<RawValue> earlier, @Nullable Boolean knowsFormer) {
+  private Description describe(Target target, Printed text, List<RawValue> earlier, Former former) {
     StreamTable table = target.table();
     StreamLayout layout = table.layout();
     return new Description(
@@ -174,7 +183,8 @@ final class TableApi {
         table.untypedColumns(),
         rulesOf(layout),
         someNodes(),
-        knowsFormer);
+        former.known(),
+        former.droppedMsAgo());
   }
 
   /** A client leaves rows that do not fit to the node if the table has any rules, or once had. */
