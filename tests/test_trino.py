@@ -8,6 +8,7 @@ import pytest
 
 import firth
 from dev_cluster import DevCluster, eventually
+from struct_views import check_members_keep_their_names
 from trino_server import Sql, trino_server
 
 
@@ -16,6 +17,7 @@ def test_trino(cluster: DevCluster, table: str, tmp_path: Path) -> None:
     with trino_server(cluster, tmp_path) as sql:
         replace_and_publish_an_import(cluster, sql, table, tmp_path)
         correct_streamed_rows(cluster, sql, f"{table}_stream")
+        check_members_keep_their_names(cluster, f"{table}_structs", sql)
 
 
 def replace_and_publish_an_import(cluster: DevCluster, sql: Sql, table: str, folder: Path) -> None:

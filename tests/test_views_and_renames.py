@@ -7,6 +7,7 @@ import pytest
 from pyiceberg.exceptions import NoSuchTableError
 
 from dev_cluster import DevCluster
+from struct_views import check_members_keep_their_names
 
 
 def test_spark_renames_a_table_and_replaces_a_view(
@@ -33,6 +34,12 @@ def test_spark_renames_a_table_and_replaces_a_view(
     assert numbers(f"{table}_w") == [0, 1, 2, 3]
     spark.sql(f"DROP VIEW firth.{table}_w")
     assert "View does not exist" in cluster.firth("table", "view", f"{table}_w", check=False).stderr
+
+
+def test_a_view_takes_the_members_of_structs_by_name(
+    cluster: DevCluster, spark: Any, table: str
+) -> None:
+    check_members_keep_their_names(cluster, table, lambda sql: spark.sql(sql).collect(), "firth.")
 
 
 def test_an_import_is_published_and_its_files_stay_known(

@@ -22,6 +22,8 @@ import org.apache.iceberg.rest.requests.CreateViewRequestParser;
 import org.apache.iceberg.rest.requests.ImmutableCreateViewRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.view.ImmutableSQLViewRepresentation;
 import org.apache.iceberg.view.ImmutableViewVersion;
@@ -45,7 +47,8 @@ public record TableView(String table, String catalog, @Nullable String condition
   /** Creates the view, or replaces it in one step. */
   public void saveAs(FirthClient client, String name) {
     TableName view = TableName.parse(name);
-    Schema schema = SchemaParser.fromJson(client.catalog().schema(table));
+    Schema schema =
+        new Schema(withOptionalMembers(SchemaParser.fromJson(client.catalog().schema(table))));
     ViewVersion version =
         ImmutableViewVersion.builder()
             .versionId(1)
@@ -112,14 +115,91 @@ public record TableView(String table, String catalog, @Nullable String condition
         dialect.equals("trino")
             ? Stream.of(source.namespace())
             : Stream.of(source.namespace().split("\\.", -1));
-    Stream<String> columns = schema.columns().stream().map(Types.NestedField::name);
+    Stream<String> columns =
+        schema.columns().stream()
+            .map(
+                column -> {
+                  String name = quoted(Stream.of(column.name()), quote, "");
+                  String value = byName(name, column.type(), dialect, quote, 0);
+                  return value.equals(name) ? name : value + " AS " + name;
+                });
     String text =
         "SELECT %s FROM %s%s"
             .formatted(
-                quoted(columns, quote, ", "),
+                columns.collect(Collectors.joining(", ")),
                 quoted(Stream.concat(levels, Stream.of(source.name())), quote, "."),
                 condition == null ? "" : " WHERE " + condition);
     return ImmutableSQLViewRepresentation.builder().dialect(dialect).sql(text).build();
+  }
+
+  /**
+   * Both engines cast a struct to the view's type by position. So the SQL takes each member by its
+   * name, or a table whose members are in another order would give them under each other's names.
+   *
+   * @param depth keeps the names of nested lambdas' arguments apart
+   */
+  private static String byName(String value, Type type, String dialect, String quote, int depth) {
+    if (TypeUtil.find(type, Type::isStructType) == null) {
+      return value;
+    }
+    String key = "k" + depth;
+    String item = "v" + depth;
+    return switch (type) {
+      case Types.ListType list ->
+          "transform(%s, %s -> %s)"
+              .formatted(value, item, byName(item, list.elementType(), dialect, quote, depth + 1));
+      case Types.MapType map ->
+          "transform_values(transform_keys(%1$s, (%2$s, %3$s) -> %4$s), (%2$s, %3$s) -> %5$s)"
+              .formatted(
+                  value,
+                  key,
+                  item,
+                  byName(key, map.keyType(), dialect, quote, depth + 1),
+                  byName(item, map.valueType(), dialect, quote, depth + 1));
+      default ->
+          type.asStructType().fields().stream()
+              .map(
+                  member ->
+                      byName(
+                          "(%s).%s".formatted(value, quoted(Stream.of(member.name()), quote, "")),
+                          member.type(),
+                          dialect,
+                          quote,
+                          depth))
+              .collect(
+                  Collectors.joining(
+                      ", ",
+                      "IF(%s IS NULL, NULL, %s("
+                          .formatted(value, dialect.equals("trino") ? "ROW" : "struct"),
+                      "))"));
+    };
+  }
+
+  /**
+   * Spark cannot tell that what {@link #byName} builds is never null, and would refuse the cast.
+   */
+  private static List<Types.NestedField> withOptionalMembers(Schema schema) {
+    return schema.columns().stream()
+        .map(column -> column.type().isNestedType() ? optional(column) : column)
+        .toList();
+  }
+
+  private static Types.NestedField optional(Types.NestedField field) {
+    return Types.NestedField.optional(
+        field.fieldId(), field.name(), optional(field.type()), field.doc());
+  }
+
+  private static Type optional(Type type) {
+    return switch (type) {
+      case Types.StructType struct ->
+          Types.StructType.of(struct.fields().stream().map(TableView::optional).toList());
+      case Types.ListType list ->
+          Types.ListType.ofOptional(list.elementId(), optional(list.elementType()));
+      case Types.MapType map ->
+          Types.MapType.ofOptional(
+              map.keyId(), map.valueId(), optional(map.keyType()), optional(map.valueType()));
+      default -> type;
+    };
   }
 
   private static String quoted(Stream<String> names, String quote, String separator) {
