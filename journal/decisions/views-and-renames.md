@@ -59,5 +59,5 @@ Iceberg's suites went from 85 passing cases to 136. The simulation now checks at
 ## Left open
 
 - A node that dies between the last two swaps leaves a 16-byte note in the target for good.
-- A list of tables is not atomic, so during a rename it may show both names or neither.
+- A list of tables is not atomic, so during a rename it could show both names or neither, until [that was fixed](../bugs/list-during-a-rename.md).
 - If the target's head is damaged midway, the source cannot be read until it is restored.

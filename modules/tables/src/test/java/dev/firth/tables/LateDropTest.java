@@ -67,6 +67,30 @@ final class LateDropTest {
   }
 
   @Test
+  void aNodeThatWasReplacedWhileItsClocksStoodStillChangesNothing() {
+    cluster.create(1);
+    cluster
+        .node(0)
+        .call("POST", "v1/namespaces/fleet/tables", TestCluster.creation("plain", Map.of()));
+    Object update = Map.of("action", "set-properties", "updates", Map.of("late", "yes"));
+    Object move =
+        Map.of(
+            "source", Map.of("namespace", List.of("fleet"), "name", "plain"),
+            "destination", Map.of("namespace", List.of("fleet"), "name", "other"));
+    TestNode woken = cluster.node(1);
+    cluster.frozen.add(woken.incarnation());
+
+    assertThat(woken.call("POST", "v1/tables/rename", move).status()).isEqualTo(503);
+    assertThat(
+            woken
+                .call("POST", EVENTS, Map.of("requirements", List.of(), "updates", List.of(update)))
+                .status())
+        .isEqualTo(500);
+    assertThat(drop(woken, Map.of(), false).status()).isEqualTo(503);
+    assertThat(cluster.read().properties()).doesNotContainKey("late");
+  }
+
+  @Test
   void aDropsMetadataFileSortsAfterAnyThatALostSwapMayHaveLeft() {
     String folder = Keys.meta(cluster.create(1).ref().uuid());
     long before = Keys.deadline(cluster.store.keys(folder).getLast());

@@ -112,7 +112,10 @@ final class RenameCall {
     return sender
         .lifecycle()
         .afterDrop(to)
-        .thenCompose(target -> requireRoom(target.head()).thenApply(_ -> target.head().counter()))
+        .thenCompose(
+            target ->
+                requireRoom(target.head())
+                    .thenCombine(sender.unfenced().get(), (_, _) -> target.head().counter()))
         .thenCompose(
             counter -> {
               sender.requireWaiting();

@@ -9,7 +9,9 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  * conditional on. If it was still waiting then, the change cannot undo any that it sends later.
  *
  * @param nonce names this copy of the request
+ * @param unfenced see {@link Lifecycle#watchForFence}
  */
 record Sender(
     Lifecycle lifecycle,
     BooleanSupplier abandoned,
     long receivedMs,
     Optional<IdempotencyKey> key,
-    String nonce) {
+    String nonce,
+    Supplier<CompletableFuture<Void>> unfenced) {
   @Nullable String requestId() {
     return key.map(IdempotencyKey::requestId).orElse(null);
   }

@@ -61,7 +61,12 @@ final class TableCalls {
   CompletableFuture<ApiResponse> list(String namespace, ApiRequest request) {
     return namespaces
         .require(namespace)
-        .thenCompose(_ -> context.heads().listing().listed(Keys.heads(namespace)))
+        .thenCompose(
+            _ ->
+                context
+                    .heads()
+                    .listing()
+                    .stable(Keys.heads(namespace), head -> head.listed().isPresent()))
         .thenApply(names -> Bodies.identifiers(names, request));
   }
 
@@ -205,7 +210,8 @@ final class TableCalls {
         request.abandoned(),
         context.loop().nowMs(),
         IdempotencyKey.of(request),
-        context.loop().nonce());
+        context.loop().nonce(),
+        lifecycle.watchForFence());
   }
 
   private CompletableFuture<Head> vacancy(TableName name, Sender sender) {

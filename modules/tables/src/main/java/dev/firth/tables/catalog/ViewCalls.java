@@ -60,7 +60,10 @@ final class ViewCalls {
         .require(namespace)
         .thenCompose(
             _ ->
-                context.heads().listing().names(Keys.heads(namespace), head -> head.view() != null))
+                context
+                    .heads()
+                    .listing()
+                    .stable(Keys.heads(namespace), head -> head.view() != null))
         .thenApply(names -> Bodies.identifiers(names, request));
   }
 

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +132,29 @@ public final class Lifecycle {
   }
 
   /**
+   * For a request that has just been received. Its result checks, each time that it is called, that
+   * this node has not been replaced since. A hypervisor stops a paused machine's clocks too, so
+   * only the store can tell of that pause. A node that is still joining has no record there.
+   */
+  public Supplier<CompletableFuture<Void>> watchForFence() {
+    Owners owners = context.owners();
+    String incarnation = owners.incarnation();
+    return owners.members().stream().noneMatch(member -> member.id().equals(incarnation))
+        ? Futures::done
+        : () ->
+            owners
+                .frozen(incarnation)
+                .thenAccept(
+                    frozen -> {
+                      if (frozen) {
+                        throw new FirthException(
+                            ErrorCode.UNAVAILABLE,
+                            "The call was held up on a node that has been replaced. Send it again");
+                      }
+                    });
+  }
+
+  /**
    * Drops a table. When this succeeds, no node acknowledges another write to it.
    *
    * @param only the table that is meant, or null for whichever has the name. A client that has
@@ -147,6 +171,7 @@ public final class Lifecycle {
       BooleanSupplier abandoned,
       @Nullable String requestId) {
     long startMs = context.loop().nowMs();
+    Supplier<CompletableFuture<Void>> unfenced = watchForFence();
     return context
         .heads()
         .head(name)
@@ -169,7 +194,9 @@ public final class Lifecycle {
                     "The drop was held up, and %s may be another table by now. Send it again"
                         .formatted(name));
               }
-              return submitDrop(name, once, table, purge)
+              return unfenced
+                  .get()
+                  .thenCompose(_ -> submitDrop(name, once, table, purge))
                   .thenCompose(next -> confirmDrop(name, next, once, table, purge));
             });
   }

@@ -65,11 +65,24 @@ public final class HeadListing {
   }
 
   /**
+   * The names under a prefix whose heads pass a test or cannot be read. It costs a second list, and
+   * shows a table or a view that is renamed meanwhile under one name.
+   */
+  public CompletableFuture<List<TableName>> stable(String prefix, Predicate<Head> test) {
+    return known(prefix)
+        .thenCompose(new StableListing(storage, prefix, this::storedForList, test)::of);
+  }
+
+  /**
    * Gives nothing if the head is damaged, or if the store refuses it and then answers another read.
    * Without that proof, an outage would make a whole list wrong.
    */
   public CompletableFuture<Optional<Head>> readForList(TableName name) {
-    return readUnlessDamaged(name)
+    return storedForList(name).thenApply(found -> found.map(StoredHead::head));
+  }
+
+  private CompletableFuture<Optional<StoredHead>> storedForList(TableName name) {
+    return storedUnlessDamaged(name)
         .exceptionallyCompose(_ -> requireStoreWorks().thenApply(_ -> Optional.empty()));
   }
 
@@ -122,8 +135,12 @@ public final class HeadListing {
   }
 
   private CompletableFuture<Optional<Head>> readUnlessDamaged(TableName name) {
+    return storedUnlessDamaged(name).thenApply(found -> found.map(StoredHead::head));
+  }
+
+  private CompletableFuture<Optional<StoredHead>> storedUnlessDamaged(TableName name) {
     return heads
-        .head(name)
+        .read(name)
         .thenApply(head -> Optional.of(head))
         .exceptionallyCompose(
             Futures.catching(DamagedException.class, _ -> completedFuture(Optional.empty())));
