@@ -43,8 +43,8 @@ public final class StoreClock {
   }
 
   /**
-   * Whether the store has surely held an object for so long. No node's time of day has a say, so
-   * this is what a deleter asks. Most calls make no request.
+   * Whether the store has surely held an object for so long. A node's time of day can only put that
+   * off, by at most as long again, so this is what a deleter asks. Most calls make no request.
    */
   public CompletableFuture<Boolean> hasAged(Listed object, long ageMs) {
     Age age = ages.computeIfAbsent(object, _ -> new Age(loop.nowMs()));
@@ -56,8 +56,13 @@ public final class StoreClock {
       if (loop.nowMs() - age.putByMs < ageMs) {
         return CompletableFuture.completedFuture(false);
       }
-      // The clock may have been set back between a reading and a later put.
-      if (known.sentMs() >= age.seenMs || loop.nowMs() - age.seenMs >= ageMs) {
+      boolean watched = loop.nowMs() - age.seenMs >= ageMs;
+      // The store's clock may have stepped ahead before this node first saw the object.
+      if (!watched && loop.wallMs() - object.modifiedMs() < ageMs) {
+        return CompletableFuture.completedFuture(false);
+      }
+      // It may also have been set back between a reading and a later put.
+      if (watched || known.sentMs() >= age.seenMs) {
         return CompletableFuture.completedFuture(true);
       }
     }

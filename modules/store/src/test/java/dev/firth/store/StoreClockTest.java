@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ages of objects on a store whose clock is stepped. */
 class StoreClockTest {
@@ -54,14 +53,11 @@ class StoreClockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new node takes a step ahead for time that has passed",
-      withExceptions = AssertionError.class)
   void aStepAheadBeforeANodesFirstReadingAgesNothing() {
     Listed object = put("a");
     errorMs = DAY_MS;
 
-    assertThat(hasAged(object)).isFalse();
+    assertAgesFromNow(object);
   }
 
   private void assertAgesFromNow(Listed object) {

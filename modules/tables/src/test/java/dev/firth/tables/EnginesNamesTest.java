@@ -21,11 +21,13 @@ import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.DuplicateWAPCommitException;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.LongType;
 import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Engines' tags, branches and staged writes, beside expiry and thinning. */
 final class EnginesNamesTest extends HistoryFixture {
@@ -176,6 +178,39 @@ final class EnginesNamesTest extends HistoryFixture {
     assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(3);
     collect();
     assertThat(cluster.read().snapshot(reader.currentSnapshot().parentId())).isNull();
+    assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(3);
+    Reachable.checkNothingIsMissing(cluster);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The expired parent cannot be spared without its schema",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatAlsoRemovesSchemas() {
+    table = cluster.create(1);
+    recreateWithoutStreams(Map.of());
+    engine().newAppend().appendFile(newFile()).commit();
+    tag("first");
+    engine().updateSchema().addColumn("second", Types.LongType.get()).commit();
+    engine().newAppend().appendFile(newFile()).commit();
+    engine().updateSchema().addColumn("third", Types.LongType.get()).commit();
+    engine().newAppend().appendFile(newFile()).commit();
+    BaseTable reader = cluster.read();
+
+    for (int round = 0; round < 2; round++) {
+      engine()
+          .expireSnapshots()
+          .expireOlderThan(Long.MAX_VALUE)
+          .cleanExpiredMetadata(true)
+          .commit();
+
+      assertThatCode(() -> files(reader.newScan())).doesNotThrowAnyException();
+      assertThat(cluster.read().snapshots())
+          .allMatch(
+              one ->
+                  one.schemaId() == null || cluster.read().schemas().containsKey(one.schemaId()));
+    }
+    collect();
     assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(3);
     Reachable.checkNothingIsMissing(cluster);
   }
