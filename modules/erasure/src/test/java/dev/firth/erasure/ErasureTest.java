@@ -28,6 +28,7 @@ import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.ImmutableGenericPartitionStatisticsFile;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Schema;
@@ -663,6 +664,31 @@ class ErasureTest {
     assertThat(lastSummary(engine, "flink.job-id", "g"))
         .containsEntry("flink.max-committed-checkpoint-id", "1");
     assertThat(lastSummary(engine, "my.offset", "40")).isNotEmpty();
+  }
+
+  @Test
+  void sinksFindTheirLastCommitsAfterAnEnginesExpiry() throws IOException {
+    Engine engine = new Engine(node);
+    append(engine, "spark.sql.streaming.queryId", "q", "spark.sql.streaming.epochId", "7");
+    append(engine, "flink.job-id", "f", "flink.max-committed-checkpoint-id", "3");
+
+    for (int round = 0; round < 2; round++) {
+      writePair("plain");
+      List<Integer> rows = engine.numbers();
+      engine
+          .table()
+          .expireSnapshots()
+          .expireOlderThan(Long.MAX_VALUE)
+          .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+          .commit();
+      node.loop.advance(2 * GRACE_MS);
+
+      assertThat(lastSummary(engine, "spark.sql.streaming.queryId", "q"))
+          .containsEntry("spark.sql.streaming.epochId", "7");
+      assertThat(lastSummary(engine, "flink.job-id", "f"))
+          .containsEntry("flink.max-committed-checkpoint-id", "3");
+      assertThat(engine.numbers()).isEqualTo(rows);
+    }
   }
 
   @Test

@@ -307,10 +307,7 @@ final class TableDraft {
     }
     history.eraseMetadataLog();
     history.replace(before, after.get(), progress);
-    for (Map<String, String> position :
-        Writers.toCarry(before, after.get(), definition.properties(), nowMs)) {
-      addSnapshot(new Summary(DataOperations.REPLACE, List.of(), List.of(), 0, 0), position);
-    }
+    carry(Writers.toCarry(before, after.get(), definition.properties(), nowMs));
   }
 
   /**
@@ -466,6 +463,8 @@ final class TableDraft {
       throw new FirthException(
           ErrorCode.CONFLICT, "The history of " + name + " changed during the expiry. Try again");
     }
+    List<Map<String, String>> positions =
+        commit.removesSnapshots() ? positionsLost(before, after) : List.of();
     Definition next = after.definition(name);
     if (renamed && progress.buckets() == 0 && StreamRules.buckets(next.properties()) > 0) {
       // Logs and bucket records tell that their table was dropped by the name in its UUID.
@@ -506,8 +505,36 @@ final class TableDraft {
     commit
         .addedSnapshots()
         .forEach(one -> hold = hold.with(hold.applications().after(one, outside.load())));
-    manifests = null;
     history.replace(before, after, progress);
+    carry(positions);
+    manifests = null;
+  }
+
+  /**
+   * What sinks would lose by an expiry, and then write their last batches again. A commit that also
+   * moves the main branch leaves no known manifests to carry them on.
+   */
+  private List<Map<String, String>> positionsLost(Metadata before, Metadata after) {
+    if (after.mainSequence() != before.mainSequence()) {
+      return List.of();
+    }
+    Metadata staying =
+        after.withSnapshots(
+            after.snapshots().stream().filter(snap -> snap.expiredMs().isEmpty()).toList());
+    List<Map<String, String>> lost =
+        Writers.toCarry(before, staying, definition.properties(), nowMs);
+    if (!lost.isEmpty() && manifests == null) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          "Another commit to " + definition.ref().name() + " came first. Try again");
+    }
+    return lost;
+  }
+
+  private void carry(List<Map<String, String>> positions) {
+    positions.forEach(
+        position ->
+            addSnapshot(new Summary(DataOperations.REPLACE, List.of(), List.of(), 0, 0), position));
   }
 
   /** Tells whether they were taken. */
