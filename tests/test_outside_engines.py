@@ -243,19 +243,74 @@ def test_sparks_empty_overwrite_and_truncation_remove_the_right_rows_or_none(
         delete = state.executePlan(state.sqlParser().parsePlan(sql), skip).executedPlan()
         write(3, 3)
         delete.executeCollect()
-        assert numbers(cluster, table, 0) == [3]
+        assert numbers(cluster, table, 0) == []
 
-    cache = {"cache-enabled": "true", "cache.expiration-interval-ms": "-1"}
+        # A frame that was read through an earlier load, and is empty.
+        write(4, 1)
+        empty = spark.table(name).where("n % 50 = 48").localCheckpoint()
+        write(5, 2)
+        with pytest.raises(Exception, match="may have arrived while it ran"):
+            empty.write.insertInto(name, overwrite=True)
+        assert numbers(cluster, table, 0) == [4, 5]
+
+    # Firth has a writer's scans reported, whatever its own setting.
+    cache = {
+        "cache-enabled": "true",
+        "cache.expiration-interval-ms": "-1",
+        "rest-metrics-reporting-enabled": "false",
+    }
     with spark_session(cluster, cache) as spark:
-        spark.sql(f"SELECT * FROM {name}").collect()
-        write(4, 2)
-        with pytest.raises(Exception, match="REFRESH TABLE"):
-            spark.sql(f"TRUNCATE TABLE {name}")
-        assert numbers(cluster, table, 0) == [3, 4]
-
-        spark.sql(f"REFRESH TABLE {name}")
+        spark.sql(f"DESCRIBE {name}").collect()
+        write(6, 3)
         spark.sql(f"TRUNCATE TABLE {name}")
         assert numbers(cluster, table, 0) == []
+
+        # A count that Spark takes from the manifests is no sign of a delete.
+        write(7, 1)
+        spark.sql(f"REFRESH TABLE {name}")
+        empty = spark.table(name).where("n % 50 = 48").localCheckpoint()
+        spark.sql(f"SELECT count(*) FROM {name}").collect()
+        write(8, 2)
+        with pytest.raises(Exception, match="may have arrived while it ran"):
+            empty.write.insertInto(name, overwrite=True)
+        assert numbers(cluster, table, 0) == [7, 8]
+
+
+def test_sparks_ordinary_statements_work_on_a_partitioned_table(
+    cluster: DevCluster, table: str
+) -> None:
+    name = f"firth.{table}"
+    settings = "'firth.bucket-key' = 'robot', 'firth.buckets' = '2'"
+
+    def write(*values: int, rows: int) -> None:
+        with firth.Client(cluster.url) as client, client.writer(table) as writer:
+            writer.write([{"robot": "r1", "n": n} for n in values])
+        cluster.read(table, rows)
+
+    with spark_session(cluster) as spark:
+        spark.sql(
+            f"CREATE TABLE {name} (robot string, n int) "
+            f"PARTITIONED BY (n) TBLPROPERTIES ({settings})"
+        )
+        write(1, 2, rows=2)
+        spark.sql(f"DELETE FROM {name} WHERE n = 1")
+        assert numbers(cluster, table, 0) == [2]
+        write(3, rows=2)
+        spark.sql(f"TRUNCATE TABLE {name}")
+        assert numbers(cluster, table, 0) == []
+
+        write(4, 5, rows=2)
+        assert len(spark.table(name).collect()) == 2
+        spark.sql(f"INSERT INTO {name} (robot, n) VALUES ('by-hand', 6)")
+        spark.sql(f"INSERT OVERWRITE {name} SELECT * FROM {name} WHERE n > 4")
+        assert numbers(cluster, table, 0) == [5, 6]
+
+        # After a query, this is what an empty overwrite by that query's result sends.
+        write(7, rows=3)
+        with pytest.raises(Exception, match="new application"):
+            spark.sql(f"TRUNCATE TABLE {name}")
+        spark.sql(f"DELETE FROM {name} WHERE n = 7 AND robot = 'r1'")
+        assert numbers(cluster, table, 0) == [5, 6]
 
 
 def test_sparks_statements_remove_only_the_imported_rows_that_they_read(
@@ -291,6 +346,7 @@ def test_sparks_statements_remove_only_the_imported_rows_that_they_read(
             read.where("n < 0").writeTo(name).createOrReplace()
         assert numbers(cluster, table, 0) == [2, 4, 5, 6]
 
+    with spark_session(cluster) as spark:
         load(7)
         spark.sql(f"TRUNCATE TABLE {name}")
 

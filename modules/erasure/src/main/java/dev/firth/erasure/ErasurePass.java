@@ -251,7 +251,7 @@ final class ErasurePass {
               files.stream().map(FileEraser.Replaced::original).toList(),
               files.stream().flatMap(file -> file.copies().stream()).toList(),
               incarnation,
-              new TableFiles.Erased(id, erasedRows, version.sequence(), fences))
+              new TableFiles.Erased(id, erasedRows, version.mainSequence(), fences))
           .thenAccept(
               committed -> {
                 lost |= !committed;

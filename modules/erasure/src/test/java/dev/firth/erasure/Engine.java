@@ -244,10 +244,14 @@ final class Engine implements TableOperations {
 
   /** Reports an application's query of the current version. */
   void reportQuery(String application, int... fieldIds) {
+    reportQueryOf(table().currentSnapshot().snapshotId(), application, fieldIds);
+  }
+
+  void reportQueryOf(long snapshotId, String application, int... fieldIds) {
     report(
         Map.of(
             "snapshot-id",
-            table().currentSnapshot().snapshotId(),
+            snapshotId,
             "projected-field-ids",
             fieldIds,
             "metadata",
@@ -297,7 +301,7 @@ final class Engine implements TableOperations {
 
   private void report(Map<String, Object> report, Access access) {
     byte[] body = Json.write(report);
-    List<String> path = List.of((TABLES + "/events/metrics").split("/"));
+    List<String> path = List.of((TABLES + "/" + name + "/metrics").split("/"));
     ApiRequest request = new ApiRequest("POST", path, Map.of(), headers, body, access);
     assertThat(node.loop.await(node.tables.catalog().handle(request)).status()).isEqualTo(204);
   }

@@ -4,8 +4,10 @@ import static dev.firth.erasure.OneNode.SELF;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.firth.runtime.Json;
+import dev.firth.runtime.api.Access;
 import dev.firth.tables.RewriteHold;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFiles;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.expressions.Expressions;
@@ -226,18 +229,160 @@ class EngineOverwritesTest {
       delete.commit();
     }
 
-    assertThat(engine.numbers()).containsExactly(10, 11, 12, 20, 21, 22);
+    assertThat(engine.numbers()).containsExactly(20, 21, 22);
   }
 
   @Test
-  void anEarlierQueryDoesNotStopATruncation() {
+  void anEarlierQueryDoesNotStopATruncationThatLooksForWholeFiles() {
     flush(10);
     engine.reportQuery("job", 1);
+    Engine cached = engine.load();
     flush(11);
+    node.loop.advance(60_000);
+    cached.reportFileMatch("job");
 
-    truncation(engine.load()).commit();
+    truncation(cached).commit();
 
     assertThat(engine.numbers()).isEmpty();
+  }
+
+  @Test
+  void aSearchForWholeFilesVouchesForNoLaterStatementOfItsLoad() {
+    flush(10);
+    Engine cached = engine.load();
+    cached.reportFileMatch("job");
+    cached.reportQuery("job", 1);
+    flush(11);
+    assertThatThrownBy(truncation(cached)::commit).hasMessageContaining(UNSEEN);
+
+    cached.reportFileMatch("job");
+    truncation(cached).commit();
+    flush(12);
+    assertThatThrownBy(truncation(cached)::commit).hasMessageContaining(UNSEEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300})
+  void anEmptyOverwriteIsHeldToWhatItsApplicationReadThroughAnEarlierLoad(int otherApplications) {
+    flush(10);
+    engine.load().reportQuery("job", 1);
+    flush(11);
+    IntStream.range(0, otherApplications).forEach(i -> engine.reportQuery("dashboard " + i, 1));
+
+    assertThatThrownBy(truncation(engine.load())::commit).hasMessageContaining(UNSEEN);
+    assertThatThrownBy(truncation(engine)::commit).hasMessageContaining(UNSEEN);
+    engine.load().reportQuery("job", 1);
+    assertThatThrownBy(truncation(engine.load())::commit).hasMessageContaining(UNSEEN);
+
+    bySpark(engine.load().table().newDelete())
+        .deleteFromRowFilter(Expressions.equal("n", 10))
+        .commit();
+    assertThat(engine.numbers()).containsExactly(11);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {15_000, 2 * HOUR_MS})
+  void aTruncationThroughAnIdleCachedLoadDoesNotSucceedInPart(long idleMs) throws IOException {
+    flush(10);
+    Engine cached = engine.load();
+    flush(11);
+    node.loop.advance(idleMs);
+
+    assertThatThrownBy(truncation(cached)::commit).hasMessageContainingAll(UNSEEN, "REFRESH TABLE");
+    assertThatThrownBy(overwriteAll(cached)::commit).hasMessageContaining(UNSEEN);
+    assertThat(engine.numbers()).containsExactly(10, 11);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without a search for whole files, a slow statement of its own load sends the same",
+      withExceptions = AssertionError.class)
+  void aTruncationOfPartitionsThroughACachedLoadLeavesNoRowOfTheLastSeconds() {
+    flush(10);
+    Engine cached = engine.load();
+    flush(11);
+
+    if (catchThrowable(truncation(cached)::commit) == null) {
+      assertThat(engine.numbers()).isEmpty();
+    }
+  }
+
+  @Test
+  void aSlowTruncationLeavesTheRowsThatCameAfterItBegan() {
+    flush(10);
+    Engine loaded = engine.load();
+    loaded.beforeCommit =
+        () -> {
+          flush(11);
+          node.loop.advance(15_000);
+        };
+
+    truncation(loaded).commit();
+
+    assertThat(engine.numbers()).containsExactly(11);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2 * HOUR_MS})
+  void aStatedSnapshotIsNotOverruledByALaterScanOrByTime(long waitMs) throws IOException {
+    flush(10);
+    long read = engine.table().currentSnapshot().snapshotId();
+    engine.change(table -> table.setRef("read", SnapshotRef.tagBuilder(read).build()));
+    flush(11);
+    node.loop.advance(waitMs);
+    engine.reportQuery("job", 1);
+
+    assertThatThrownBy(overwriteAll(engine.load()).set("firth.read-snapshot", "" + read)::commit)
+        .hasMessageContaining(UNSEEN);
+    assertThatThrownBy(overwriteAll(engine.load()).set("firth.read-snapshot", "7")::commit)
+        .hasMessageContaining(UNSEEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOverwriteRemovesItsOwnAppendsAndNoOtherEngines(boolean streams) throws IOException {
+    Engine table = streams ? engine : new Engine(new OneNode(HOUR_MS), Map.of());
+    table.table().newAppend().appendFile(table.upload("first", 1)).commit();
+    table.load().reportQuery("job", 1);
+    bySpark(table.load().table().newAppend()).appendFile(table.upload("own", 2)).commit();
+    bySpark(table.load().table().newOverwrite())
+        .overwriteByRowFilter(Expressions.alwaysTrue())
+        .addFile(table.upload("result", 1))
+        .commit();
+
+    var late =
+        bySpark(table.load().table().newOverwrite())
+            .overwriteByRowFilter(Expressions.alwaysTrue())
+            .addFile(table.upload("late", 1));
+    table.table().newAppend().appendFile(table.upload("another's", 2)).commit();
+
+    assertThatThrownBy(late::commit).hasMessageContaining(UNSEEN);
+    assertThat(table.numbers()).containsExactly(0, 0, 1);
+  }
+
+  @Test
+  void aScanOfTheLatestRowsIsOneOfTheVersionThatTheyWereMadeFrom() throws IOException {
+    engine.table().updateProperties().set("firth.latest-by", "n").commit();
+    flush(10);
+    node.loop.advance(15_000);
+    Engine latest = engine.on("events__latest");
+    long read = latest.table().currentSnapshot().snapshotId();
+    flush(11);
+    node.loop.advance(15_000);
+
+    latest.reportQuery("job", 1);
+    overwriteAll(engine.load()).commit();
+    latest.reportQueryOf(read, "job", 1);
+
+    assertThatThrownBy(overwriteAll(engine.load())::commit).hasMessageContaining(UNSEEN);
+  }
+
+  @Test
+  void onlyAWritersEngineIsMadeToReportItsScans() {
+    String setting = "/overrides/rest-metrics-reporting-enabled";
+    assertThat(engine.call("GET", "v1/config", new byte[0]).at(setting).asBoolean()).isTrue();
+    engine.access = (scope, _) -> scope == Access.Scope.READ;
+    assertThat(engine.call("GET", "v1/config", new byte[0]).at(setting).isMissingNode()).isTrue();
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.firth.tables.iceberg.Definition;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ public record LatestRows(
   /** Follows the source's name. */
   public static final String SUFFIX = "__latest";
 
+  /** A snapshot's ID has its source's version above so many random bits. */
+  private static final int RANDOM_BITS = 20;
+
   /** No version yet, and none will be taken that was made from a head up to this counter. */
   public static LatestRows awaited(int column, long counter) {
     return new LatestRows(column, counter, -1, null, -1, 0, null, List.of(), null);
@@ -59,6 +63,16 @@ public record LatestRows(
       throw invalid("replaces its files every few seconds, so gc.enabled cannot be false");
     }
     return kept != null && kept.column == by.fieldId() ? kept : awaited(by.fieldId(), counter);
+  }
+
+  /** A scan's report names only the snapshot, which by then may have been replaced. */
+  public long newSnapshotId(RandomGenerator random) {
+    return (sequence << RANDOM_BITS) | random.nextLong(1, 1 << RANDOM_BITS);
+  }
+
+  /** The source's version that this or an earlier snapshot was made from. */
+  public long sequenceOf(long snapshotId) {
+    return Math.clamp(snapshotId >> RANDOM_BITS, 0, Math.max(0, sequence));
   }
 
   public boolean follows(@Nullable LatestRows kept) {

@@ -92,6 +92,8 @@ public interface TableFiles {
   /**
    * One version of a table.
    *
+   * @param sequence the table's last number, which may be a branch's
+   * @param mainSequence this version's own
    * @param committed each bucket's committed offset; empty if the table takes no streams
    * @param manifests those that list data files
    * @param held whether rewrites wait for an engine's statement
@@ -100,6 +102,7 @@ public interface TableFiles {
   record Version(
       Definition table,
       long sequence,
+      long mainSequence,
       List<Long> committed,
       List<Manifest> manifests,
       long lastDeleteSequence,

@@ -55,8 +55,6 @@ final class CatalogServer implements AutoCloseable {
     RESTCatalog catalog = new RESTCatalog();
     Map<String, String> all = new HashMap<>(properties);
     all.put("uri", "http://127.0.0.1:" + server.getAddress().getPort());
-    // Reports come from another thread, which the simulated loop cannot take.
-    all.put("rest-metrics-reporting-enabled", "false");
     all.put("io-impl", StoreFiles.class.getName());
     StoreFiles.served = cluster.store;
     catalog.initialize(name, all);
@@ -85,6 +83,11 @@ final class CatalogServer implements AutoCloseable {
           .getRequestHeaders()
           .forEach((name, values) -> headers.put(name.toLowerCase(Locale.ROOT), values.getFirst()));
       String method = exchange.getRequestMethod();
+      if (path.size() == 6 && path.getLast().equals("metrics")) {
+        // Reports come while the test goes on, which the simulated loop cannot take.
+        exchange.sendResponseHeaders(204, -1);
+        return;
+      }
       if (method.equals("POST") && path.size() == 5) {
         beforeCommit.run();
       }

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
  * an admin remove rows, which an admin may do anyway.
  *
  * @param id tells the load from others of the same version
- * @param sequence the table's last sequence number when it was loaded
+ * @param sequence that of the main branch's tip when it was loaded
  */
 public record LoadToken(String id, long sequence) {
   private static final String PREFIX = "firth-load~";

@@ -157,11 +157,13 @@ final class EngineCommit implements CommitOutcome.Attempt {
       throw new FirthException(
           ErrorCode.CONFLICT, "The commit was held up, and has not been made. Send it again");
     }
+    CompletableFuture<Void> unfenced = request.sender().unfenced().get();
     // A snapshot that was planned by bounds that mislead then fails its own requirement.
     return (request.commit().addedSnapshots().isEmpty() ? Futures.done() : mender.mend(name, table))
         .thenCompose(_ -> prepare(head, table.uuid()))
-        .thenApply(
-            ready ->
+        .thenCombine(
+            unfenced,
+            (ready, _) ->
                 new Change.Outside(
                     once,
                     table.uuid(),
@@ -223,8 +225,8 @@ final class EngineCommit implements CommitOutcome.Attempt {
     return UnseenRows.check(context, statements, name, table, request.commit(), request.load())
         .thenAccept(
             verdict -> {
-              asOfLoad = verdict == UnseenRows.Verdict.COMMIT_AS_OF_LOAD;
-              if (verdict != UnseenRows.Verdict.COMMIT) {
+              asOfLoad = verdict.mayRebase();
+              if (!verdict.mayCommit()) {
                 throw UnseenRows.refusal(name, request.load());
               }
             });

@@ -3,6 +3,7 @@ package dev.firth.tables.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
@@ -28,6 +29,7 @@ import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchViewException;
 import org.apache.iceberg.exceptions.UnprocessableEntityException;
 import org.apache.iceberg.rest.Endpoint;
+import org.apache.iceberg.rest.RESTCatalogProperties;
 import org.apache.iceberg.rest.ResourcePaths;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,10 @@ import org.slf4j.LoggerFactory;
 /** The Iceberg REST catalog: routes its calls, and gives errors Iceberg's shape. */
 public final class RestCatalog implements ApiHandler {
   private static final Logger LOG = LoggerFactory.getLogger(RestCatalog.class);
+
+  /** Only its reports tell what an application has read, and so what it may overwrite. */
+  private static final Map<String, String> WRITERS_CONFIG =
+      Map.of(RESTCatalogProperties.METRICS_REPORTING_ENABLED, "true");
 
   private interface Call {
     CompletableFuture<ApiResponse> answer(ApiRequest request);
@@ -76,7 +82,8 @@ public final class RestCatalog implements ApiHandler {
     calls.put(
         Endpoint.V1_REPORT_METRICS,
         r ->
-            latest.route(table(r), r, statements::report, _ -> completedFuture(Bodies.NO_CONTENT)));
+            latest.route(
+                table(r), r, statements::report, source -> statements.reportOnLatest(source, r)));
     calls.put(Endpoint.V1_DELETE_TABLE, r -> tables.drop(table(r), r));
     calls.put(Endpoint.V1_LIST_TABLES, r -> tables.list(visibleNamespace(r), r));
     calls.put(Endpoint.V1_CREATE_TABLE, r -> tables.create(namespace(r), r));
@@ -131,7 +138,7 @@ public final class RestCatalog implements ApiHandler {
                   "defaults",
                   readerConfig,
                   "overrides",
-                  Map.of(),
+                  request.access().allowsAnywhere(Access.Scope.ADMIN) ? WRITERS_CONFIG : Map.of(),
                   "endpoints",
                   standardEndpoints,
                   "idempotency-key-lifetime",

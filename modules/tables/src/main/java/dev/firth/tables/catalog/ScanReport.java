@@ -1,8 +1,6 @@
 package dev.firth.tables.catalog;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.firth.tables.iceberg.Metadata;
-import dev.firth.tables.iceberg.Snap;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.iceberg.CatalogProperties;
@@ -45,14 +43,5 @@ record ScanReport(
    */
   boolean mayReadRows() {
     return schemaId == 0;
-  }
-
-  /** The number of the version that was scanned, or 0 if that is no longer retained. */
-  long sequenceIn(Metadata metadata) {
-    return metadata.snapshots().stream()
-        .filter(snap -> snap.id() == snapshotId)
-        .mapToLong(Snap::sequence)
-        .findAny()
-        .orElse(0);
   }
 }

@@ -9,6 +9,7 @@ import dev.firth.runtime.api.ApiResponse;
 import dev.firth.runtime.api.LoadToken;
 import dev.firth.tables.Applications;
 import dev.firth.tables.Head;
+import dev.firth.tables.LatestRows;
 import dev.firth.tables.RewriteHold;
 import dev.firth.tables.TrinoHold;
 import dev.firth.tables.commit.Change;
@@ -145,6 +146,39 @@ final class Statements {
                             : report.namesFiles() ? hold(name) : Futures.done(),
                         report.namesFiles() ? lease(name, report.snapshotId()) : Futures.done(),
                         report.ofTrino() ? recordTrinoScan(name, report) : Futures.done()));
+    return track(name, recorded);
+  }
+
+  /**
+   * A scan of a table's latest rows is one of that table, at the version that they were made from.
+   */
+  CompletableFuture<ApiResponse> reportOnLatest(TableName source, ApiRequest request) {
+    if (!request.access().allows(Access.Scope.ADMIN, source)) {
+      return completedFuture(Bodies.NO_CONTENT);
+    }
+    return track(
+        source,
+        Futures.both(
+            context.loop().serve(() -> ScanReport.of(Bodies.parse(request))),
+            context.heads().head(source),
+            (report, head) ->
+                report.application() instanceof String application
+                        && head.listed().orElse(null) instanceof Head.Table table
+                        && table.latest() instanceof LatestRows rows
+                    ? record(
+                        source,
+                        table,
+                        new Applications.Scan(
+                            application,
+                            null,
+                            Applications.UNNAMED_LOAD,
+                            rows.sequenceOf(report.snapshotId()),
+                            0,
+                            graceMs))
+                    : Futures.done()));
+  }
+
+  private CompletableFuture<ApiResponse> track(TableName name, CompletableFuture<Void> recorded) {
     CompletableFuture<Void> all =
         CompletableFuture.allOf(awaitReports(name), recorded).exceptionally(_ -> null);
     reports.put(name, all);
@@ -219,7 +253,9 @@ final class Statements {
                                     application,
                                     load,
                                     report.mayReadRows() ? reader(table, load) : null,
-                                    report.sequenceIn(checkpoint.append(table.history().tail())),
+                                    checkpoint
+                                        .append(table.history().tail())
+                                        .mainSequenceIn(report.snapshotId()),
                                     report.namesFiles() ? statementMs : 0,
                                     graceMs))));
   }

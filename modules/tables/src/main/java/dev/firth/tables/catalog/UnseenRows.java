@@ -3,7 +3,9 @@ package dev.firth.tables.catalog;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.runtime.Batched;
+import dev.firth.runtime.Timing;
 import dev.firth.runtime.api.LoadToken;
 import dev.firth.tables.Applications.Application;
 import dev.firth.tables.Head;
@@ -24,10 +26,12 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataOperations;
@@ -35,15 +39,20 @@ import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets Iceberg's Java library remove streamed or imported rows only if the statement has seen them.
- * That library applies an overwrite's filter to the version that it finds when it commits, so a
- * snapshot's parent says nothing about what was read. The commit's {@link LoadToken} does.
+ * Lets Iceberg's Java library remove rows only if the statement has seen them. That library applies
+ * an overwrite's filter to the version that it finds when it commits, so a snapshot's parent says
+ * nothing about what was read. The snapshot that it states does, or else its {@link LoadToken} and
+ * its application's scans, whichever is older.
  */
 final class UnseenRows {
   /** The field of a snapshot's summary in which a program states the snapshot that it has read. */
   private static final String READ_SNAPSHOT = "firth.read-snapshot";
 
   private static final String SPARK_APPLICATION = "spark.app.id";
+
+  /** The fields of a summary that tell who made it. */
+  private static final List<String> WRITER =
+      List.of(SPARK_APPLICATION, "engine-name", "iceberg-version");
 
   /** Its value starts with the second, in UTC, in which Trino received the statement. */
   private static final String TRINO_QUERY = "trino_query_id";
@@ -57,15 +66,26 @@ final class UnseenRows {
   /** What to do with a commit. */
   enum Verdict {
     COMMIT,
+    /** Make this delete, and if it is stale, make it on the latest version. */
+    COMMIT_OR_REBASE,
     /** Make this delete without the files that were appended after its load. */
     COMMIT_AS_OF_LOAD,
-    REFUSE
+    REFUSE;
+
+    boolean mayCommit() {
+      return this == COMMIT || this == COMMIT_OR_REBASE;
+    }
+
+    boolean mayRebase() {
+      return this == COMMIT_OR_REBASE || this == COMMIT_AS_OF_LOAD;
+    }
   }
 
   private final Context context;
   private final Head.Table head;
   private final Definition table;
   private final Metadata metadata;
+  private final List<Snap> main;
   private final @Nullable LoadToken load;
 
   /** The version of a grace period ago. No statement may run for longer than that. */
@@ -82,8 +102,9 @@ final class UnseenRows {
     this.head = head;
     this.table = table;
     this.metadata = checkpoint.append(head.history().tail());
+    this.main = metadata.mainSnapshots();
     this.load = load;
-    this.seenByAll = VersionTimes.sequenceAt(metadata.snapshots(), statements.earliestStartMs());
+    this.seenByAll = VersionTimes.sequenceAt(metadata, statements.earliestStartMs());
   }
 
   /** For a commit that has passed {@link AddedSnapshots}. */
@@ -96,7 +117,7 @@ final class UnseenRows {
       @Nullable LoadToken load) {
     List<Snapshot> removals =
         commit.addedSnapshots().stream().filter(one -> mayRemoveRows(head, commit, one)).toList();
-    if (removals.isEmpty() || (head.progress().buckets() == 0 && head.imported().count() == 0)) {
+    if (removals.isEmpty()) {
       return completedFuture(Verdict.COMMIT);
     }
     return context
@@ -109,12 +130,14 @@ final class UnseenRows {
         .thenCompose(rows -> Batched.map(removals, 1, one -> rows.check(one)))
         .thenApply(
             verdicts ->
-                verdicts.stream().allMatch(Verdict.COMMIT::equals)
-                    ? Verdict.COMMIT
-                    : commit.addedSnapshots().size() == 1 ? verdicts.getFirst() : Verdict.REFUSE);
+                commit.addedSnapshots().size() == 1
+                    ? verdicts.getFirst()
+                    : verdicts.stream().allMatch(Verdict::mayCommit)
+                        ? Verdict.COMMIT
+                        : Verdict.REFUSE);
   }
 
-  /** Whether the verdict on this commit can ever be {@link Verdict#COMMIT_AS_OF_LOAD}. */
+  /** Whether the verdict on this commit can ever allow a rebase. */
   static boolean mayLeaveLaterFiles(OutsideCommit commit, @Nullable LoadToken load) {
     return load != null && commit.addedSnapshots().stream().anyMatch(UnseenRows::isDelete);
   }
@@ -124,10 +147,12 @@ final class UnseenRows {
     String advice =
         load == null
             ? "Set the catalog's property 'token', so that a commit names the version that it loaded. On a cluster without tokens, any text will do"
-            : "Run it again on a table that is loaded anew (in Spark, set cache-enabled=false, or run REFRESH TABLE), or use DELETE, UPDATE or MERGE with rest-metrics-reporting-enabled on";
+            : "Run it again on a table that is loaded anew (in Spark, set cache-enabled=false, or run REFRESH TABLE)";
     return new FirthException(
         ErrorCode.CONFLICT,
-        "This statement would remove rows of %s that may have arrived while it ran. %s. An overwrite can also state the ID of the snapshot that it read, as the snapshot property %s"
+        ("This statement would remove rows of %s that may have arrived while it ran, or since its application first read the table. %s. "
+                + "After a query, run it in a new application, or use UPDATE, MERGE or a DELETE whose condition names a column that is not a partition's. "
+                + "An overwrite can also state the ID of the snapshot that it read, as the snapshot property %s. That snapshot must still exist, so tag it for a long job")
             .formatted(name, advice, READ_SNAPSHOT));
   }
 
@@ -149,90 +174,119 @@ final class UnseenRows {
   }
 
   private CompletableFuture<Verdict> check(Snapshot snapshot) {
-    Application scans =
-        head.hold().applications().of(snapshot, context.loop().wallMs()).orElse(null);
-    Long oldest = scans == null ? null : scans.oldest();
     if (summary(snapshot).get(READ_SNAPSHOT) instanceof String stated) {
-      return refuseAfter(Math.max(sequenceOf(stated), requireNonNullElse(oldest, 0L)), snapshot);
+      return refuseAfter(sequenceOf(stated), snapshot);
     }
     if (snapshot.parentId() == null && summary(snapshot).get(TRINO_QUERY) instanceof String id) {
-      return refuseAfter(readByTrino(id, snapshot), snapshot);
+      long numbered = snapshot.sequenceNumber() - 1;
+      return refuseAfter(Math.max(seenByAll, Math.min(readByTrino(id), numbered)), snapshot);
     }
-    List<String> readers = scans == null ? List.of() : scans.readers();
+    Application scans =
+        head.hold().applications().of(snapshot, context.loop().wallMs()).orElse(null);
+    boolean hasRead = scans != null && !scans.readers().isEmpty();
+    long scanned = scans == null ? Long.MAX_VALUE : Math.max(scans.oldest(), seenByAll);
     if (load == null) {
       // An application that has never read the table has missed nothing, so its delete stands.
-      return readers.isEmpty() && isDelete(snapshot)
+      return !hasRead && isDelete(snapshot)
           ? completedFuture(Verdict.COMMIT)
-          : refuseAfter(requireNonNullElse(oldest, 0L), snapshot);
+          : scans == null
+              ? refuseAfter(seenByAll, Snap::own, snapshot)
+              : refuseAfter(scanned, snapshot);
     }
-    long loaded = load.sequence();
+    // Spark's cache keeps a version for as long as it is used. A program refreshes its table.
+    long loaded =
+        summary(snapshot).containsKey(SPARK_APPLICATION)
+            ? load.sequence()
+            : Math.max(load.sequence(), seenByAll);
+    if (scans != null && scans.deleters().contains(load.id()) && isDelete(snapshot)) {
+      // No overwrite looks for whole files, so this is a delete, which takes effect at its commit.
+      return completedFuture(Verdict.COMMIT);
+    }
     if (scans != null && scans.loads().containsKey(load.id())) {
       return refuseAfter(loaded, snapshot);
     }
-    if (!isDelete(snapshot)) {
-      // An overwrite may write a frame that its application read through an earlier load.
-      return refuseAfter(Math.min(loaded, requireNonNullElse(oldest, loaded)), snapshot);
-    }
-    // Spark's cache gives one load to many statements. If this load may have served an earlier
-    // one, then later rows may have come before this statement, and must not be left in silence.
-    return readers.contains(load.id()) || hasCommittedSince(loaded, snapshot)
-        ? refuseAfter(loaded, snapshot)
-        : checkDelete(loaded, snapshot);
+    // An overwrite may write a frame that its application read through an earlier load. If that is
+    // empty, it sends the very requests of a TRUNCATE or of a delete of partitions.
+    return hasRead || !isDelete(snapshot) || hasCommittedSince(loaded, snapshot)
+        ? refuseAfter(Math.min(loaded, hasRead ? scanned : loaded), snapshot)
+        : checkDelete(load.sequence(), snapshot);
   }
 
   /**
    * Trino reads nothing before it has the statement, and numbers a replacement as it begins to run
-   * it. The first bound covers the time in its queue, and the second holds whatever its clock says.
+   * it. This bound covers the time in its queue, and the number holds whatever its clock says.
    */
-  private long readByTrino(String queryId, Snapshot replacement) {
+  private long readByTrino(String queryId) {
     try {
       long receivedMs =
           Instant.from(TRINO_TIME.parse(queryId, new ParsePosition(0))).toEpochMilli();
-      return Math.min(
-          VersionTimes.sequenceAt(metadata.snapshots(), receivedMs),
-          replacement.sequenceNumber() - 1);
+      return VersionTimes.sequenceAt(metadata, receivedMs);
     } catch (DateTimeException e) {
       return 0;
     }
   }
 
-  /** Whether the snapshot's application has made a version after this one. */
+  /** Then its load has served an earlier statement, as with Spark's cache. */
   private boolean hasCommittedSince(long loaded, Snapshot snapshot) {
-    String application = summary(snapshot).get(SPARK_APPLICATION);
-    return metadata.snapshots().stream()
-        .filter(one -> one.sequence() > loaded)
-        .anyMatch(one -> one.summary().path(SPARK_APPLICATION).asText().equals(application));
+    return main.stream().anyMatch(one -> one.sequence() > loaded && hasSameWriter(one, snapshot));
   }
 
   /**
-   * TRUNCATE and an empty overwrite send the same commit, and both are right as of their load. A
-   * later file can be left in the table only if all its rows are later too.
+   * A TRUNCATE is right as of its load, and so is an empty overwrite whose scan has not been
+   * reported. But Spark's cache may have kept the load from before the statement, and then the
+   * later rows must not stay in silence. So they stay only if they have just arrived, as any
+   * TRUNCATE leaves the acknowledged rows that are not visible yet.
    */
   private CompletableFuture<Verdict> checkDelete(long loaded, Snapshot snapshot) {
+    long youngMs = context.loop().wallMs() - Timing.VISIBLE_MS;
     Set<Long> arrivals =
-        metadata.snapshots().stream()
+        main.stream()
             .filter(one -> one.own() && one.appends() && !one.synthetic())
+            .filter(one -> one.timestampMs() >= youngMs)
             .map(Snap::sequence)
             .collect(Collectors.toSet());
-    return refuseAfter(loaded, snapshot)
+    return removes(snapshot, file -> file > loaded)
         .thenCompose(
-            verdict ->
-                verdict == Verdict.COMMIT || loaded < seenByAll
-                    ? completedFuture(verdict)
-                    : removes(snapshot, file -> file > loaded && !arrivals.contains(file))
-                        .thenApply(mixed -> mixed ? Verdict.REFUSE : Verdict.COMMIT_AS_OF_LOAD));
+            later ->
+                later
+                    ? removes(snapshot, file -> file > loaded && !arrivals.contains(file))
+                        .thenCompose(
+                            others ->
+                                others
+                                    ? refuseAfter(loaded, snapshot)
+                                    : completedFuture(Verdict.COMMIT_AS_OF_LOAD))
+                    : completedFuture(Verdict.COMMIT_OR_REBASE));
+  }
+
+  /** An application knows its own versions, or it could not query, insert and then overwrite. */
+  private CompletableFuture<Verdict> refuseAfter(long seen, Snapshot snapshot) {
+    return refuseAfter(seen, one -> !hasSameWriter(one, snapshot), snapshot);
   }
 
   /** Once rows have arrived, any newer file may hold them, since engines copy rows too. */
-  private CompletableFuture<Verdict> refuseAfter(long read, Snapshot snapshot) {
-    long seen = Math.max(read, seenByAll);
+  private CompletableFuture<Verdict> refuseAfter(
+      long seen, Predicate<Snap> counts, Snapshot snapshot) {
     boolean arrived =
-        metadata.snapshots().stream().anyMatch(one -> one.own() && one.sequence() > seen);
+        main.stream()
+            .filter(one -> one.sequence() > seen)
+            .filter(one -> one.appends() || one.changesRows() || one.isTakenOver())
+            .anyMatch(counts);
     CompletableFuture<Boolean> unseen =
         !arrived || snapshot.parentId() == null
             ? completedFuture(arrived)
             : removes(snapshot, file -> file > seen);
     return unseen.thenApply(found -> found ? Verdict.REFUSE : Verdict.COMMIT);
+  }
+
+  /** Writers that name no application can be told apart only by their engines and libraries. */
+  private static boolean hasSameWriter(Snap version, Snapshot snapshot) {
+    JsonNode fields = version.summary();
+    return (!version.own() || fields.has(SPARK_APPLICATION))
+        && !version.synthetic()
+        && WRITER.stream()
+            .allMatch(
+                field ->
+                    Objects.equals(fields.path(field).textValue(), summary(snapshot).get(field)));
   }
 
   private CompletableFuture<Boolean> removes(Snapshot snapshot, LongPredicate fileSequence) {
@@ -245,7 +299,7 @@ final class UnseenRows {
   private long sequenceOf(String snapshotId) {
     return metadata.snapshots().stream()
         .filter(one -> Long.toString(one.id()).equals(snapshotId))
-        .mapToLong(Snap::sequence)
+        .mapToLong(one -> metadata.mainSequenceIn(one.id()))
         .findAny()
         .orElse(0);
   }

@@ -12,6 +12,7 @@ import dev.firth.tables.iceberg.Definition;
 import dev.firth.tables.iceberg.Keys;
 import dev.firth.tables.iceberg.Metadata;
 import dev.firth.tables.iceberg.Released;
+import dev.firth.tables.iceberg.Snap;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.wire.ErrorCode;
@@ -132,19 +133,34 @@ public final class Rebase {
             });
   }
 
-  /** The commit's parent may have been thinned out, so its number tells what has come since. */
   private boolean mayPass(Head.Table table, Metadata metadata) {
-    long loaded = snapshots.getFirst().sequenceNumber() - 1;
-    Set<Long> main = metadata.lineage();
+    long lastAtLoad = snapshots.getFirst().sequenceNumber() - 1;
     Long parent = snapshots.getFirst().parentId();
+    Snap retained = new Ancestry(metadata).get(parent);
+    List<Snap> main = metadata.mainSnapshots();
+    long read =
+        parent == null ? 0 : retained != null ? retained.sequence() : thinned(main, lastAtLoad);
     return table.soundFrom() instanceof Long soundFrom
-        && soundFrom <= loaded
-        && loaded <= metadata.sequence()
-        && (parent == null || main.contains(parent) || new Ancestry(metadata).get(parent) == null)
+        && soundFrom <= lastAtLoad
+        && lastAtLoad <= metadata.sequence()
+        && (retained == null || main.contains(retained))
         && !metadata.snapshotIds().contains(snapshots.getLast().snapshotId())
-        && metadata.snapshots().stream()
-            .filter(snap -> snap.sequence() > loaded && main.contains(snap.id()))
+        && main.stream()
+            .filter(snap -> snap.sequence() > read)
             .allMatch(snap -> snap.own() && !snap.changesRows() && !snap.isRoot());
+  }
+
+  /**
+   * How far a commit has read whose parent has been thinned out. The table's last number at its
+   * load does not tell, as that may be a branch's which was published later. But a synthetic
+   * snapshot has taken the parent's place, and no such version comes before that.
+   */
+  private static long thinned(List<Snap> main, long lastAtLoad) {
+    return main.stream()
+        .filter(snap -> snap.synthetic() && snap.sequence() <= lastAtLoad)
+        .mapToLong(Snap::sequence)
+        .max()
+        .orElse(0);
   }
 
   /**

@@ -17,6 +17,7 @@ import dev.firth.tables.head.ManifestIndex;
 import dev.firth.tables.iceberg.DataKey;
 import dev.firth.tables.iceberg.Definition;
 import dev.firth.tables.iceberg.Keys;
+import dev.firth.tables.iceberg.Metadata;
 import dev.firth.tables.iceberg.Released;
 import dev.firth.tables.manifest.DeleteEntry;
 import dev.firth.tables.manifest.DeleteFiles;
@@ -282,17 +283,20 @@ public final class Rewrites implements TableFiles {
     return heads
         .contents(name, table, heads.forReaders())
         .thenApply(
-            contents ->
-                new Version(
-                    contents.definition(),
-                    contents.checkpoint().append(table.history().tail()).sequence(),
-                    table.progress().offsets(),
-                    contents.manifests().stream().filter(m -> !m.deletes()).toList(),
-                    Manifest.lastDeleteSequence(contents.manifests()),
-                    table.hold().leftMs(context.loop().wallMs()) > 0,
-                    contents.manifests().stream().filter(Manifest::deletes).toList(),
-                    table.erasures(),
-                    openImports));
+            contents -> {
+              Metadata metadata = contents.checkpoint().append(table.history().tail());
+              return new Version(
+                  contents.definition(),
+                  metadata.sequence(),
+                  metadata.mainSequence(),
+                  table.progress().offsets(),
+                  contents.manifests().stream().filter(m -> !m.deletes()).toList(),
+                  Manifest.lastDeleteSequence(contents.manifests()),
+                  table.hold().leftMs(context.loop().wallMs()) > 0,
+                  contents.manifests().stream().filter(Manifest::deletes).toList(),
+                  table.erasures(),
+                  openImports);
+            });
   }
 
   private static <A, T> T collect(

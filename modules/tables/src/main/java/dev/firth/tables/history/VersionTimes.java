@@ -1,8 +1,10 @@
 package dev.firth.tables.history;
 
+import dev.firth.tables.iceberg.Metadata;
 import dev.firth.tables.iceberg.Snap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -20,9 +22,20 @@ public final class VersionTimes {
 
   private VersionTimes() {}
 
-  /** The number of a version that was made by then, as late a one as is known, or 0. */
-  public static long sequenceAt(List<Snap> snapshots, long wallMs) {
-    return versions(snapshots)
+  /**
+   * The number of a version that the main branch had by then, as late a one as is known, or 0. An
+   * engine's version may have been published long after it was made, which only the log tells.
+   */
+  public static long sequenceAt(Metadata metadata, long wallMs) {
+    Set<Long> published =
+        metadata.log().stream()
+            .filter(entry -> entry.timestampMs() <= wallMs)
+            .map(Metadata.Became::snapshotId)
+            .collect(Collectors.toSet());
+    return versions(
+            metadata.mainSnapshots().stream()
+                .filter(snap -> snap.own() || published.contains(snap.id()))
+                .toList())
         .takeWhile(version -> version.timeMs() <= wallMs)
         .mapToLong(Version::sequence)
         .max()

@@ -130,6 +130,30 @@ public record Metadata(
         : snapshots.reversed().stream().filter(s -> s.id() == id.asLong()).findFirst();
   }
 
+  /**
+   * The number of the main branch's tip. A reader has seen no version above it, though branches
+   * that may yet be published have used higher numbers.
+   */
+  public long mainSequence() {
+    return current().map(Snap::sequence).orElse(0L);
+  }
+
+  /** The main branch's snapshots, oldest first. */
+  public List<Snap> mainSnapshots() {
+    Set<Long> main = lineage();
+    return snapshots.stream().filter(snap -> main.contains(snap.id())).toList();
+  }
+
+  /** The number of the last version of main that a snapshot includes, or 0 if it is not here. */
+  public long mainSequenceIn(long snapshotId) {
+    Set<Long> included = new Ancestry(this).withAncestors(List.of(snapshotId));
+    return mainSnapshots().stream()
+        .filter(snap -> included.contains(snap.id()))
+        .mapToLong(Snap::sequence)
+        .max()
+        .orElse(0);
+  }
+
   /** A new set of all the snapshots' IDs. */
   public Set<Long> snapshotIds() {
     return snapshots.stream().map(Snap::id).collect(Collectors.toCollection(HashSet::new));

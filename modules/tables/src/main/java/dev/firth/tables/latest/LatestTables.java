@@ -102,7 +102,7 @@ public record LatestTables(Context context, Commits commits, Peers peers) {
     if (!rows.follows(head.visible(table.uuid()).map(Head.Table::latest).orElse(null))) {
       return Futures.done();
     }
-    long id = context.loop().random().nextLong(1, Long.MAX_VALUE);
+    long id = rows.newSnapshotId(context.loop().random());
     return context
         .loop()
         .background(() -> new LatestVersion(source, rows, id).objects(context.root(), outputs))
