@@ -136,6 +136,7 @@ def robot_command(language: str, classes: Path) -> list[str]:
 
 @pytest.mark.parametrize("language", ["python", "java"])
 @pytest.mark.slow
+@pytest.mark.timed
 def test_each_confirmed_row_arrives_once_and_in_order(
     cluster: DevCluster, table: str, tmp_path: Path, language: str
 ) -> None:

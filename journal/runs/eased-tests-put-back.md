@@ -23,7 +23,7 @@ CI runs none of the long scenarios, and they have not been run in their restored
 - **`test_history`'s bound of 70 versions.** It only ends a set-up that never gets a joined compaction. No assertion on the history depends on it.
 - **PyIceberg's stale append.** It must now succeed at its first try, which is stricter. The hold for a retry, which it no longer meets, is tested with Iceberg's Java library at 36 points of a tick in `OutsideCommitTest`, and under a fault in `CutStoriesTest`.
 - **Slow manifests.** The story that excuses each node's first trial has a strict twin, which excuses nothing and is expected to fail.
-- **Patient nodes.** Only tests that pause and cut no node use them, and those assert the same as before. What they have lost is chance takeovers on a busy machine, which no test relied on or could repeat. Every test that pauses a node has real timing.
+- **Patient nodes.** Only tests that pause and cut no node use them, and those assert the same as before. What they have lost is chance takeovers on a busy machine, which no test relied on or could repeat. One test of spools paused its nodes and was not marked, and now has real timing again.
 - **`short-chain`** was added beside `chain`, which is unchanged.
 - **The other changes with three committers** were [reviewed](review-of-changed-fault-tests.md), and we agree with that reading.
 
