@@ -20,6 +20,6 @@ A node of 0.6.0 has none of these guards, so this waits for level 8.
 
 **What is left.** If both erasures rewrite a file that an engine wrote, as after Spark's copy-on-write, the second still gives the copies up. `ReplayTest.erasuresThatOverlapAndBothRewriteAnEnginesFileKeepItsLoggedRows` is expected to fail.
 
-An import that is planned just as an erasure ends can still lose a list of inputs that it shares with a closed import. Lists are named by their contents, and the store has no conditional delete, so a look before the deletion can always come too early. It fails aloud, and I made no attempt at it.
+An import that is planned just as an erasure ends can still lose a list of inputs that it shares with a closed import. Lists are named by their contents, and the store has no conditional delete, so a look before the deletion can always come too early. It fails aloud. A fix would have the import look for the erasure's marker after storing its plan, and then store the list under a name of its own. That changes the format of plans, and I did not build it.
 
 **Tests,** in `ReplayTest`: `erasuresThatOverlapKeepTheOtherRowsOfADeletedFileAndNoneOfTheirOwn`, and the two that are no longer expected to fail. `aRowThatWasUpdatedToMatchIsNotKeptByAnErasureThatExpiresFirst` fails without the first guard. `aCopyThatWasMadeBeforeAnotherErasuresExpiryIsNotKept` brings about the second danger, but passes without the new check, since its table is small. No test aims at the third.
