@@ -6,7 +6,7 @@
 
 **Fix.** The ranges are joined whenever there are 32,768, and the collector keeps only the URIs that it looks for. That alone kept all three nodes alive. Thinning and the check of damage no longer list a manifest's URIs either.
 
-Retention, erasures and the collector still hold something for each file that they take from one manifest. So a commit is now refused if a manifest has more than one file for each 5 kB of `--memory`, and over 262,144. Reading a manifest in slices would need no limit, but Avro's blocks cannot be found without decoding those before them, and I did not build it.
+Retention, erasures and the collector still hold something for each file that they take from one manifest. So a commit is now refused if a manifest has more than one file for each 5 kB of `--memory`, and over 524,288. My first floor was half that, and refused the tester's control, a manifest of the 8 MB that Spark writes. Reading a manifest in slices would need no limit, but Avro's blocks cannot be found without decoding those before them, and I did not build it.
 
 **What is left.** A larger manifest that 0.6.0 accepted can still fill a small node once its files expire or are erased.
 

@@ -1,6 +1,7 @@
 package dev.firth.erasure;
 
 import dev.firth.compaction.Context;
+import dev.firth.compaction.Orphans;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.store.Blob;
@@ -8,6 +9,7 @@ import dev.firth.store.Checksums;
 import dev.firth.store.Listed;
 import dev.firth.store.Stored;
 import dev.firth.store.StoredRecord;
+import dev.firth.tables.iceberg.Definition;
 import dev.firth.tables.iceberg.Keys;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -64,7 +66,7 @@ final class ErasureRecords {
    * Whether a versioned bucket keeps an object that had gone when this was first asked. A marker
    * keeps that time, since a busy cluster makes newer old versions without end.
    */
-  CompletableFuture<Boolean> hasOldVersions(String id, long clockErrorMs) {
+  CompletableFuture<Boolean> hasOldVersions(String id, Definition table, long clockErrorMs) {
     String key = witnesses + id + CLEARED;
     return timeOf(key)
         .thenCompose(
@@ -73,7 +75,34 @@ final class ErasureRecords {
                     ? CompletableFuture.completedFuture(known)
                     : context.storage().touch(key, new byte[0]).thenCompose(_ -> timeOf(key)))
         .thenCompose(
-            ms -> context.storage().keepsVersionsFrom(ms.orElseThrow() + clockErrorMs, key));
+            ms ->
+                context
+                    .storage()
+                    .keepsVersionsFrom(
+                        ms.orElseThrow() + clockErrorMs, key, old -> mayHoldValues(table, old)));
+  }
+
+  /**
+   * The others include records that are overwritten without end. While versioning is suspended,
+   * that keeps a lifecycle rule from ever expiring their old versions.
+   */
+  private boolean mayHoldValues(Definition table, String key) {
+    String records = Keys.records(table.ref().uuid());
+    return Stream.of(table.prefix(), records, "imports/").anyMatch(key::startsWith)
+        && Stream.of(
+                prefix,
+                witnesses,
+                records + "_consumers/",
+                Orphans.key(table),
+                Keys.announcedRevision(table.ref().uuid()))
+            .noneMatch(key::startsWith);
+  }
+
+  /** In such a bucket, a needless delete would likewise put off the expiry of an old version. */
+  CompletableFuture<Void> deleteIfThere(String key) {
+    return timeOf(key)
+        .thenCompose(
+            known -> known.isEmpty() ? Futures.done() : context.storage().delete(List.of(key)));
   }
 
   private CompletableFuture<Optional<Long>> timeOf(String key) {
@@ -90,10 +119,7 @@ final class ErasureRecords {
 
   /** An object that is deleted later must be waited for too. */
   CompletableFuture<Void> forgetCleared(String id) {
-    String key = witnesses + id + CLEARED;
-    return timeOf(key)
-        .thenCompose(
-            known -> known.isEmpty() ? Futures.done() : context.storage().delete(List.of(key)));
+    return deleteIfThere(witnesses + id + CLEARED);
   }
 
   /** The objects of one kind that an erasure waits for in a stage. */

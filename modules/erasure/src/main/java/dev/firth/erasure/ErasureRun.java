@@ -360,9 +360,8 @@ final class ErasureRun {
 
   /** The index of manifests is only a cache, and has the paths of some files. */
   private CompletableFuture<Long> finish(Version version) {
-    return context
-        .storage()
-        .delete(List.of(ManifestIndex.key(version.table())))
+    return records
+        .deleteIfThere(ManifestIndex.key(version.table()))
         .thenCompose(
             _ ->
                 tools
@@ -371,7 +370,7 @@ final class ErasureRun {
                         table,
                         () -> current().thenApply(Version::openImports),
                         tools.history()::liveTables))
-        .thenCompose(_ -> refuseOldVersions())
+        .thenCompose(_ -> refuseOldVersions(version))
         .thenCompose(
             _ ->
                 save(
@@ -380,9 +379,9 @@ final class ErasureRun {
   }
 
   /** A delete only hides an object in a versioned bucket. Its owner decides when that goes. */
-  private CompletableFuture<Void> refuseOldVersions() {
+  private CompletableFuture<Void> refuseOldVersions(Version version) {
     return records
-        .hasOldVersions(id, STORE_CLOCK_ERROR_MS)
+        .hasOldVersions(id, version.table(), STORE_CLOCK_ERROR_MS)
         .thenAccept(
             kept -> {
               if (kept) {

@@ -20,6 +20,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -427,25 +428,30 @@ public final class Storage {
    * of the store's.
    *
    * @param key that of any new object
+   * @param evenInDoubt the keys whose old versions also count if that time is unknown
    */
-  public CompletableFuture<Boolean> keepsVersionsFrom(long storeMs, String key) {
+  public CompletableFuture<Boolean> keepsVersionsFrom(
+      long storeMs, String key, Predicate<String> evenInDoubt) {
     return requests
         .attempts(Verb.LIST, key, RECORD_BYTES, store -> store.isVersioned(key))
         .run()
         .thenCompose(
             versioned ->
-                versioned ? findVersion(storeMs, null) : CompletableFuture.completedFuture(false));
+                versioned
+                    ? findVersion(page -> page.hasAnyFrom(storeMs, evenInDoubt), null)
+                    : CompletableFuture.completedFuture(false));
   }
 
-  private CompletableFuture<Boolean> findVersion(long storeMs, VersionPage.@Nullable Cursor after) {
+  private CompletableFuture<Boolean> findVersion(
+      Predicate<VersionPage> hasOne, VersionPage.@Nullable Cursor after) {
     return requests
         .attempts(Verb.LIST, "", 4 * RECORD_BYTES, store -> store.listVersions(after))
         .run()
         .thenCompose(
             page ->
-                page.firstReplacedMs() <= storeMs || page.next() == null
-                    ? CompletableFuture.completedFuture(page.firstReplacedMs() <= storeMs)
-                    : findVersion(storeMs, page.next()));
+                hasOne.test(page) || page.next() == null
+                    ? CompletableFuture.completedFuture(hasOne.test(page))
+                    : findVersion(hasOne, page.next()));
   }
 
   /** Deletes any number of keys. That is always background work. */

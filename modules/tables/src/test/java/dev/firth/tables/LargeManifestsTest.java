@@ -62,10 +62,10 @@ class LargeManifestsTest extends HistoryFixture {
     restartNodes();
     table = cluster.create(1);
     Table engine = engine();
-    ManifestFile manifest = manifestOf(engine, (1 << 18) + 1);
+    ManifestFile manifest = manifestOf(engine, (1 << 19) + 1);
 
     assertThatThrownBy(() -> engine.newFastAppend().appendManifest(manifest).commit())
-        .hasMessageContaining("lists 262145 files, and this node has memory for 262144");
+        .hasMessageContaining("lists 524289 files, and this node has memory for 524288");
   }
 
   @Test

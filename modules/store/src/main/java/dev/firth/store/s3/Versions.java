@@ -10,6 +10,8 @@ import dev.firth.store.VersionPage;
 import dev.firth.store.http.Reply;
 import java.net.URLDecoder;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,15 +42,11 @@ record Versions(
       request.query("key-marker", after.key()).query("version-id-marker", after.versionId());
     }
     return send.apply(request)
-        .thenApply(
-            reply ->
-                page(
-                    Outcomes.document(reply, "ListVersionsResult"),
-                    after == null ? 0 : after.modifiedMs()))
+        .thenApply(reply -> page(Outcomes.document(reply, "ListVersionsResult"), after))
         .exceptionallyCompose(
             error ->
                 isRefusal(error)
-                    ? completedFuture(new VersionPage(Long.MIN_VALUE, null))
+                    ? completedFuture(new VersionPage(Long.MIN_VALUE, Map.of(), null))
                     : failedFuture(error));
   }
 
@@ -65,28 +63,34 @@ record Versions(
             });
   }
 
-  /**
-   * A key's entries come newest first, so each old version follows the one that replaced it. But
-   * while versioning is suspended, each put or delete takes the place of the entry whose ID is
-   * {@code null}. Its time proves nothing, and the version behind it counts from its own.
-   */
-  private static VersionPage page(Xml result, long previousMs) {
+  /** A key's entries come newest first, so each old version follows the one that replaced it. */
+  private VersionPage page(Xml result, VersionPage.@Nullable Cursor after) {
+    long previousMs = after == null ? 0 : after.modifiedMs();
+    boolean renewable = after != null && after.renewable();
     long firstReplacedMs = Long.MAX_VALUE;
+    Map<String, Long> undated = new HashMap<>();
     for (Xml entry : result.all("Version", "DeleteMarker")) {
       long ownMs = Instant.parse(entry.text("LastModified")).toEpochMilli();
       if (entry.name().equals("Version") && !entry.text("IsLatest").equals("true")) {
-        firstReplacedMs = Math.min(firstReplacedMs, Math.max(ownMs, previousMs));
+        firstReplacedMs = Math.min(firstReplacedMs, previousMs);
+        if (renewable) {
+          undated.put(decode(result, entry.text("Key")).substring(prefix.length()), ownMs);
+        }
       }
-      previousMs = entry.text("VersionId").equals("null") ? 0 : ownMs;
+      previousMs = ownMs;
+      renewable = entry.text("VersionId").equals("null");
     }
     if (!result.text("IsTruncated").equals("true")) {
-      return new VersionPage(firstReplacedMs, null);
+      return new VersionPage(firstReplacedMs, undated, null);
     }
-    String marker = result.text("NextKeyMarker");
-    String key =
-        result.text("EncodingType").equals("url") ? URLDecoder.decode(marker, UTF_8) : marker;
+    String key = decode(result, result.text("NextKeyMarker"));
     return new VersionPage(
         firstReplacedMs,
-        new VersionPage.Cursor(key, result.text("NextVersionIdMarker"), previousMs));
+        undated,
+        new VersionPage.Cursor(key, result.text("NextVersionIdMarker"), previousMs, renewable));
+  }
+
+  private static String decode(Xml result, String key) {
+    return result.text("EncodingType").equals("url") ? URLDecoder.decode(key, UTF_8) : key;
   }
 }

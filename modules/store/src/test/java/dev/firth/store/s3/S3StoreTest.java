@@ -331,7 +331,8 @@ class S3StoreTest {
     VersionPage first = store.listVersions(null).join();
 
     assertThat(first.firstReplacedMs()).isEqualTo(Long.MAX_VALUE);
-    assertThat(store.listVersions(first.next()).join()).isEqualTo(new VersionPage(7_000, null));
+    assertThat(store.listVersions(first.next()).join())
+        .isEqualTo(new VersionPage(7_000, Map.of(), null));
     assertThat(queries.getLast()).contains("key-marker=p/b", "version-id-marker=v2");
   }
 
@@ -339,13 +340,17 @@ class S3StoreTest {
   @Test
   void datesAnOldVersionByItsOwnTimeIfItsSuccessorHasNoId() {
     String entry =
-        "<%s><VersionId>%s</VersionId><IsLatest>%s</IsLatest><LastModified>1970-01-01T00:00:0%dZ</LastModified></%1$s>";
+        "<%s><Key>p/a</Key><VersionId>%s</VersionId><IsLatest>%s</IsLatest><LastModified>1970-01-01T00:00:0%dZ</LastModified></%1$s>";
     for (String successor : List.of("Version", "DeleteMarker")) {
       String entries =
           entry.formatted(successor, "null", true, 9) + entry.formatted("Version", "v1", false, 2);
       script.add(new Canned(200, "<ListVersionsResult>" + entries + "</ListVersionsResult>"));
 
-      assertThat(store.listVersions(null).join().firstReplacedMs()).isEqualTo(2_000);
+      VersionPage page = store.listVersions(null).join();
+
+      assertThat(page.hasAnyFrom(5_000, "a"::equals)).isTrue();
+      assertThat(page.hasAnyFrom(5_000, "b"::equals)).isFalse();
+      assertThat(page.hasAnyFrom(1_000, "a"::equals)).isFalse();
     }
   }
 

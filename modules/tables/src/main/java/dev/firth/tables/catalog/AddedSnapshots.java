@@ -31,7 +31,8 @@ final class AddedSnapshots {
   /** Upkeep holds about this much for each file of a manifest, however well that compresses. */
   private static final long ENTRY_BYTES = 512;
 
-  private static final long LEAST_ENTRY_LIMIT = 1 << 18;
+  /** More than fit in 8 MB, at which Iceberg's Java library starts another manifest. */
+  private static final long LEAST_ENTRY_LIMIT = 1 << 19;
 
   private record Read<T>(T parsed, CompletableFuture<Void> recorded) {}
 
