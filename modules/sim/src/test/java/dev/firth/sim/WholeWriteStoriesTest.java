@@ -80,7 +80,8 @@ final class WholeWriteStoriesTest {
     Story story = writer.story;
 
     for (int write = 0; write < 200; write++) {
-      WholeWrite.post(writer.streams, "whole:" + write);
+      // Posts have no order among them, so each is the only write of its streams.
+      WholeWrite.post(IntStream.range(0, 6).mapToObj(story::stream).toList(), "whole:" + write);
       story.world.run(100);
     }
 
