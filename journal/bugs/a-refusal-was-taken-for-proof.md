@@ -31,6 +31,7 @@ Whatever fails after the commit is made is 500, with or without a key. A copy th
 - A commit that the server turned away with 429 or 503 now gets 500, as in the catalog.
 - A refusal skipped the withdrawal whenever `main` had moved on. But a delete that leaves later files is made on the latest version, so its other copy could still succeed.
 - A create of a table or a namespace without a key was applied again after a swap whose reply was lost, and could meet itself. Each now has an ID of its own.
+- Firth's own clients created tables without a key, so after a lost answer `firth table create` failed with "Table already exists" for its own table. The test of the operator's tools found that. Both clients now send one (`test_repeated_creates.py`).
 
 **Cost.** A commit with an expired token leaves its files as orphans, and fails only after the library's retries, about 30 s. A keyed commit that gets 404 costs a swap. A repeated drop without a purge or a key gets 404 once the name has a new table.
 

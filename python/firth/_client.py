@@ -4,6 +4,7 @@ import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
+from uuid import uuid4
 
 import pyarrow as pa
 
@@ -156,7 +157,8 @@ class Client:
 
     def _create(self, path: str, body: object, tolerated: tuple[str, ...]) -> None:
         try:
-            self._cluster.call("POST", path, body)
+            # The ID keeps a repeat of the call from finding its own result in the way.
+            self._cluster.call("POST", f"{path}?commitId={uuid4()}", body)
         except FirthError as error:
             if error.code not in tolerated:
                 raise

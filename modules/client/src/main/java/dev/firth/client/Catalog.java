@@ -59,7 +59,8 @@ public final class Catalog {
       createNamespace(levels.subList(0, depth));
     }
     request.put("name", table.name());
-    api.call("POST", tablesPath(table.namespace()), request);
+    // The ID keeps a repeat of the call from finding its own table in the way.
+    api.call("POST", tablesPath(table.namespace()) + "?commitId=" + UUID.randomUUID(), request);
     tables.forget(table);
   }
 
