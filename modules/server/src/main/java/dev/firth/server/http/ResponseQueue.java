@@ -48,6 +48,7 @@ final class ResponseQueue {
   private long unreadBytes;
   private int owed;
   private boolean holding;
+  private boolean lingering;
   private boolean flushing;
   private boolean closing;
 
@@ -92,6 +93,10 @@ final class ResponseQueue {
 
   /** Stops reading from a client that is too far ahead, or that does not read its responses. */
   void pace() {
+    if (lingering) {
+      decoder.pause(false);
+      return;
+    }
     boolean nodeIsBusy = holding || owed >= PIPELINED;
     decoder.awaitClient(!nodeIsBusy || !channel.isWritable());
     decoder.pause(nodeIsBusy || !channel.isWritable());
@@ -137,6 +142,9 @@ final class ResponseQueue {
 
   /** Closing with a body still arriving would reset the connection, and lose the response. */
   private void linger() {
+    // A channel whose output is shut is never writable, which must not stop it from being drained.
+    lingering = true;
+    pace();
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls == null) {
       var _ = channel.shutdownOutput();
