@@ -43,6 +43,9 @@ public final class Merger {
   /** A merge holds a decoded row group of each input, and takes no more inputs beyond this. */
   private static final long DECODED_BYTES = 48 << 20;
 
+  /** What it takes, for each row of a group, to leave some of them out. */
+  private static final long OMITTING_ROW_BYTES = 32;
+
   /** Rows' times are held as read, as merged, and twice while the file is finished. */
   private static final int TIME_COPIES = 4;
 
@@ -116,7 +119,9 @@ public final class Merger {
 
     /** At least a row group of each input is read ahead. */
     long heapBytes() {
+      Input first = inputs.getFirst();
       return decodedBytes
+          + (first.omitted.isEmpty() ? 0 : OMITTING_ROW_BYTES * first.stored.groupRows())
           + Math.max(storedGroupBytes, Math.min(storedBytes, AHEAD_BYTES))
           + Merge.outputBytes(leaves(), plainBytes);
     }

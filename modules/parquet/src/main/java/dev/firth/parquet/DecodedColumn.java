@@ -187,9 +187,6 @@ public final class DecodedColumn {
    * @param firstRows where each run starts, and lastly the number of rows
    */
   DecodedColumn reordered(int[] firstRows, int[] order) {
-    if (window != WHOLE) {
-      throw new IllegalArgumentException("A row group is too large to be sorted");
-    }
     int[] levelStarts = new int[firstRows.length];
     int[] valueStarts = new int[firstRows.length];
     for (int run = 1; run < firstRows.length; run++) {

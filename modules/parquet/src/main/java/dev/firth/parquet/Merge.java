@@ -146,7 +146,9 @@ public final class Merge implements AutoCloseable {
   /** About how much memory a merge's output takes on the heap, for so many bytes of columns. */
   public static long outputBytes(int columns, long plainBytes) {
     long levels = Math.min(plainBytes, (long) columns * Column.pageLevels(columns));
-    return COLUMN_BYTES * columns + 2 * levels + Math.min(levels, MOST_HELD_BYTES);
+    long pagesAndDictionaries =
+        Math.min(2 * levels, MOST_HELD_BYTES + ParquetFile.DICTIONARY_BYTES);
+    return COLUMN_BYTES * columns + 2 * levels + pagesAndDictionaries;
   }
 
   /** Leaves out the rows at these positions of one input. Some row of the merge must remain. */
@@ -233,7 +235,7 @@ public final class Merge implements AutoCloseable {
         int rows = next.group().rows();
         BitSet omitted = input.omitted.get(next.firstRow(), next.firstRow() + rows);
         if (omitted.cardinality() < rows) {
-          ready.add(new Cursor(decode(next, input, omitted), input));
+          ready.add(new Cursor(decode(next, input.places, omitted), input));
           break;
         }
       }
@@ -241,10 +243,9 @@ public final class Merge implements AutoCloseable {
     return true;
   }
 
-  private SortedGroup decode(MergeInput.Fetched next, MergeInput input, BitSet omitted) {
+  private SortedGroup decode(MergeInput.Fetched next, int[] places, BitSet omitted) {
     int rows = next.group().rows();
-    int[] places = input.places;
-    int window = input.isSorted() ? next.group().window(leaves.size()) : DecodedColumn.WHOLE;
+    int window = next.group().window(leaves.size());
     DecodedColumn[] decoded = new DecodedColumn[leaves.size()];
     Arrays.setAll(
         decoded,

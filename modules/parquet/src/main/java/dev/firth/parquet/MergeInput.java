@@ -82,10 +82,6 @@ final class MergeInput {
     }
   }
 
-  boolean isSorted() {
-    return file.sorted;
-  }
-
   boolean hasEnded() {
     return fetched.isEmpty() && firstUnfetched == groups.size();
   }

@@ -187,6 +187,11 @@ public final class ParquetFile implements AutoCloseable {
     return lastHadOneKey;
   }
 
+  /** How many rows the open row group has. */
+  public int groupRows() {
+    return rows - groupFirstRow;
+  }
+
   /** Ends the row group, if it has a row. */
   public void endGroup() {
     if (rows == groupFirstRow) {

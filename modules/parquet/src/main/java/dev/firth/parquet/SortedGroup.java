@@ -63,6 +63,7 @@ final class SortedGroup implements Comparable<SortedGroup> {
    * The two indexes are places among the columns. Those must be whole, and hold no null.
    *
    * @param omitted the rows to leave out, which must not be all
+   * @param whole whether the other columns are too. If not, the rows stay in the order they have.
    */
   static SortedGroup of(
       DecodedColumn[] columns, int allRows, int key, int offset, BitSet omitted, boolean whole) {
@@ -75,7 +76,7 @@ final class SortedGroup implements Comparable<SortedGroup> {
           i -> whole || i == key || i == offset ? columns[i].reordered(starts, kept) : columns[i]);
     }
     SortedGroup found = new SortedGroup(columns, rows, key, offset, whole ? new BitSet() : omitted);
-    if (found.isSorted()) {
+    if (!whole || found.isSorted()) {
       return found;
     }
     int[] keyFirstRows = new int[found.keys.size() + 1];

@@ -86,9 +86,6 @@ public final class StoredFile {
   private final long groupBytes;
   private final long levelBytes;
 
-  /** Whether each row group is in order of key. Releases up to 0.3.0 did not sort theirs. */
-  final boolean sorted;
-
   /** Throws {@link IllegalArgumentException} for a file of any other writer or version. */
   public StoredFile(byte[] bytes) {
     this(bytes, bytes.length);
@@ -123,7 +120,6 @@ public final class StoredFile {
             .orElse(Map.of());
     this.plainBytes = text(footer, Footer.PLAIN_BYTES).map(Long::valueOf).orElse(0L);
     this.groupBytes = text(footer, Footer.GROUP_BYTES).map(Long::valueOf).orElse(plainBytes);
-    this.sorted = text(footer, Footer.GROUP_BYTES).isPresent();
     this.levelBytes = countLevelBytes();
   }
 
@@ -205,6 +201,11 @@ public final class StoredFile {
     return levelBytes;
   }
 
+  /** The most rows in one of its row groups. */
+  public long groupRows() {
+    return groups.stream().mapToLong(StoredGroup::rows).max().orElse(0);
+  }
+
   /** The size in the file of its largest row group. */
   public long storedGroupBytes() {
     return groups.stream().mapToLong(group -> group.end() - group.start()).max().orElse(0);
@@ -221,14 +222,10 @@ public final class StoredFile {
     return Math.min(groupBytes, inWindows) + (long) schema.size() * COLUMN_BYTES;
   }
 
-  /** The same in a merge whose output has so many leaves. A group to be sorted is decoded whole. */
+  /** The same in a merge whose output has so many leaves. */
   public long groupBytesAmong(int leaves) {
     long added = (long) leaves - leaves();
-    long nulls = added * groups.stream().mapToLong(StoredGroup::rows).max().orElse(0);
-    return added * COLUMN_BYTES
-        + (sorted
-            ? groupBytes() + Math.min(nulls, WHOLE_LEVELS)
-            : groupBytes + nulls + (long) schema.size() * COLUMN_BYTES);
+    return groupBytes() + added * COLUMN_BYTES + Math.min(added * groupRows(), WHOLE_LEVELS);
   }
 
   /** A level takes two bytes within a list or a map, and otherwise one. */

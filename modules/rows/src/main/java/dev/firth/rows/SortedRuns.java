@@ -15,6 +15,9 @@ final class SortedRuns {
   private static final int ROW_HEAD_BYTES = 128;
   private static final int FETCHED_RUN_BYTES = 8 << 10;
 
+  /** A merge takes some memory for each row of a group, however short the rows are. */
+  private static final int MOST_GROUP_ROWS = 1 << 20;
+
   /** Why {@link #fill} has stopped. */
   enum End {
     NO_MORE_ROWS,
@@ -110,10 +113,11 @@ final class SortedRuns {
         prefetch.fetch();
       }
       KeyRuns.Keyed next = sorted[i];
-      if (size.mayEnd(groupBytes)
-          && (size.mustEnd(groupBytes) || !section.sameKey(sorted[i - 1], next))) {
+      if (file.groupRows() >= MOST_GROUP_ROWS
+          || (size.mayEnd(groupBytes)
+              && (size.mustEnd(groupBytes) || !section.sameKey(sorted[i - 1], next)))) {
         file.endGroup();
-        groupBytes = size.excess(groupBytes);
+        groupBytes = Math.max(0, size.excess(groupBytes));
       }
       int rowBytes = Math.ceilDiv(next.bytes(), next.rowCount());
       ParquetFile.Place place = new ParquetFile.Place(next.bucket(), next.offset());

@@ -41,7 +41,12 @@ class ExtremeTablesTest {
   /** What a node of 1200m can spare for one piece of work. */
   private static final int HEAP_MIB = 288;
 
-  /** The most rows that such a node decodes at once for followers. */
+  /** The same for a node of 2g. It must take the merges that the smaller one refuses. */
+  private static final int LARGER_MIB = 480;
+
+  private static final String REFUSED = "a merge is refused";
+
+  /** The most rows that the smaller node decodes at once for followers. */
   private static final int PASS_BYTES = 60 << 20;
 
   private static final ByteBufAllocator POOL = PooledByteBufAllocator.DEFAULT;
@@ -51,19 +56,24 @@ class ExtremeTablesTest {
     long from = Long.getLong("from", 0);
     return Long.getLong("seeds") instanceof Long count
         ? LongStream.range(from, from + count)
-        : LongStream.of(2, 3, 4, 25, 26, 62);
+        : LongStream.of(2, 3, 4, 62, 66, 102, 124);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void everyRowOutlivesAFlushAndAMergeInASmallHeap(long seed, @TempDir Path folder)
       throws Exception {
-    assertThat(SmallHeap.run(HEAP_MIB, ExtremeTablesTest.class, seed, folder)).contains("held");
+    String printed = SmallHeap.run(HEAP_MIB, ExtremeTablesTest.class, seed, folder, HEAP_MIB);
+    if (printed.contains(REFUSED)) {
+      printed = SmallHeap.run(LARGER_MIB, ExtremeTablesTest.class, seed, folder, LARGER_MIB);
+    }
+    assertThat(printed).contains("held");
   }
 
   static void main(String[] arguments) throws IOException {
     long seed = Long.parseLong(arguments[0]);
     Path folder = Path.of(arguments[1]);
+    long heapBytes = Long.parseLong(arguments[2]) << 20;
     ExtremeTable table = new ExtremeTable(seed);
     System.out.println(table);
     StreamLayout layout = table.layout;
@@ -80,6 +90,10 @@ class ExtremeTablesTest {
     Sum merged = new Sum();
     Stored last = flushed.getFirst();
     for (List<Stored> inputs : merges(flushed)) {
+      if (claimBytes(inputs) > heapBytes) {
+        System.out.println(REFUSED);
+        return;
+      }
       last = merge(layout, inputs, new BitSet(), folder);
       scan(layout, last, new BitSet(), merged);
     }
@@ -190,6 +204,14 @@ class ExtremeTablesTest {
       }
     }
     return merges;
+  }
+
+  /** As compaction reckons it. */
+  private static long claimBytes(List<Stored> inputs) {
+    List<StoredFile> files = inputs.stream().map(Stored::open).toList();
+    int leaves = files.getFirst().leaves();
+    return Merge.outputBytes(leaves, files.stream().mapToLong(StoredFile::plainBytes).sum())
+        + files.stream().mapToLong(it -> it.groupBytesAmong(leaves) + it.storedGroupBytes()).sum();
   }
 
   private static Stored merge(StreamLayout layout, List<Stored> inputs, BitSet omitted, Path folder)

@@ -3,6 +3,8 @@ package dev.firth.rows.arrow;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.firth.rows.arrow.Vector.Layout;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.nio.ByteBuffer;
 import org.apache.arrow.flatbuf.BodyCompression;
 import org.apache.arrow.flatbuf.Buffer;
@@ -12,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Cuts the body of one record batch into arrays, in the order of the schema's fields. */
 final class Batch {
-  /** More than a write can hold, and few enough that an index times 32 bytes is still an int. */
+  /**
+   * More than a write can hold, but for nulls, and few enough that an index times 32 bytes is still
+   * an int.
+   */
   private static final long MAX_LENGTH = 1 << 25;
 
   private static final long NOT_COMPRESSED = -1;
@@ -126,8 +131,13 @@ final class Batch {
   }
 
   private static int length(long length) {
-    if (length < 0 || length > MAX_LENGTH) {
+    if (length < 0) {
       throw Messages.malformed("an array claims " + length + " values");
+    } else if (length > MAX_LENGTH) {
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "An Arrow array may have %d values, and one has %d. Send smaller batches."
+              .formatted(MAX_LENGTH, length));
     }
     return (int) length;
   }
