@@ -50,8 +50,11 @@ public final class RowSchema {
   private final int columns;
   private final PartitionLimits limits;
 
-  /** No flushed file can have such a schema, so nothing would bound the nulls of its rows. */
-  private final boolean predatesStreams;
+  /**
+   * Whether a nested column gained members between this schema and the first that a flushed file
+   * can have. Nothing would then bound the nulls of a row.
+   */
+  private final boolean outgrown;
 
   private final WriteRules rules;
   private final TimeRules times;
@@ -66,12 +69,13 @@ public final class RowSchema {
       int keyIndex,
       int buckets,
       WriteRules rules,
-      Collection<Schema> history) {
+      Collection<Schema> history,
+      boolean outgrown) {
     this.rules = rules;
     times = rules.times();
     this.history = history;
     this.columns = StreamLayout.columns(current);
-    this.predatesStreams = StreamLayout.hasPositions(current) && !StreamLayout.hasPositions(schema);
+    this.outgrown = outgrown;
     int asColumns = (int) Math.max(columns, row.pathBytes / NAME_BYTES_PER_COLUMN);
     this.limits = new PartitionLimits(row, current, spec, asColumns);
     this.schema = schema;
@@ -103,7 +107,17 @@ public final class RowSchema {
         keyIndex,
         layout.buckets(),
         layout.rules(),
-        layout.schemas().values());
+        layout.schemas().values(),
+        gainedMembers(row, layout.firstStreaming(schemaId)));
+  }
+
+  private static boolean gainedMembers(Field row, Schema later) {
+    return Arrays.stream(row.children)
+        .anyMatch(
+            column ->
+                column.children.length > 0
+                    && later.asStruct().field(column.id) instanceof NestedField now
+                    && StreamLayout.leaves(List.of(now)) > column.leaves);
   }
 
   private static void requireKeyType(Field key) {
@@ -124,13 +138,14 @@ public final class RowSchema {
         NO_KEY,
         1,
         WriteRules.STRICT,
-        List.of());
+        List.of(),
+        false);
   }
 
   /** The same for a schema that has more columns after those of each struct. */
   RowSchema with(Schema wider) {
     Field widerRow = Field.row(writtenColumns(wider), spec, history);
-    return new RowSchema(wider, wider, spec, widerRow, keyIndex, buckets, rules, history);
+    return new RowSchema(wider, wider, spec, widerRow, keyIndex, buckets, rules, history, outgrown);
   }
 
   public WriteRules rules() {
@@ -200,7 +215,7 @@ public final class RowSchema {
     if (rowCount < 1) {
       throw invalid("A share must have at least one row");
     }
-    if (predatesStreams) {
+    if (outgrown) {
       throw invalid(
           "Schema %d is from before the table took streams. Open the table again."
               .formatted(schemaId()));

@@ -6,6 +6,7 @@ import dev.firth.rowformat.Field;
 import dev.firth.wire.Basis;
 import dev.firth.wire.Home;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -86,10 +87,15 @@ public record StreamLayout(
     return column.name().equals(BUCKET_COLUMN) || column.name().equals(OFFSET_COLUMN);
   }
 
-  /** Whether a schema has those columns, as each does once its table takes streams. */
-  static boolean hasPositions(Schema schema) {
-    return schema.asStruct().field(BUCKET_COLUMN) != null
-        && schema.asStruct().field(OFFSET_COLUMN) != null;
+  /**
+   * The first schema, from this one on, that a flushed file can have. Those from before the table
+   * took streams lack the two columns that Firth fills in.
+   */
+  Schema firstStreaming(int fromSchemaId) {
+    return schemas.values().stream()
+        .filter(it -> it.schemaId() >= fromSchemaId && it.asStruct().field(OFFSET_COLUMN) != null)
+        .min(Comparator.comparingInt(Schema::schemaId))
+        .orElseGet(this::schema);
   }
 
   /** This layout, for files that are partitioned by another of the table's specs. */

@@ -1,7 +1,5 @@
 package dev.firth.rows;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.firth.rowformat.Field;
 import dev.firth.rowformat.LoggedRows;
 import java.util.HashMap;
@@ -47,7 +45,7 @@ final class Stretches {
       return last;
     }
     boolean own = share.schemaId() != layout.schemaId() && gainsTooMany(share, source);
-    int schemaId = own ? share.schemaId() : layout.schemaId();
+    int schemaId = own ? layout.firstStreaming(share.schemaId()).schemaId() : layout.schemaId();
     if (!follows) {
       last = own ? new Stretch(0, schemaId) : usual;
     } else if (schemaId != last.schemaId) {
@@ -63,9 +61,7 @@ final class Stretches {
         current = layout.row(layout.schemaId());
       }
       columns = new HashMap<>();
-      if (StreamLayout.hasPositions(requireNonNull(layout.schemas().get(share.schemaId())))) {
-        findLacking(source, current, columns);
-      }
+      findLacking(source, current, columns);
       lacking.put(share.schemaId(), columns);
     }
     Map<Field, Integer> weights = columns;

@@ -160,16 +160,16 @@ class SwollenFilesTest {
   }
 
   @Test
-  void aSchemaFromBeforeTheTableTookStreamsIsRefused() {
-    Schema before = new Schema(0, List.of(optional(1, "key", Types.StringType.get())));
-    StreamLayout layout = layout(before, schema(1));
-    ByteBuffer row =
-        JsonRows.parse(RowSchema.of(layout, 1), json(1, _ -> "'key': 'a'"), true)
-            .getFirst()
-            .bytes();
+  void aSchemaFromBeforeTheTableTookStreamsIsRefusedOnlyIfItWasOutgrownByThen() {
+    Schema before = new Schema(0, List.of(optional(1, "key", Types.StringType.get()), list(1)));
+    StreamLayout layout = layout(before, schema(1, list(1)), schema(2, list(1_000)));
+    log(layout, 0, 1, _ -> "'points': [" + "{'c0': 1}, ".repeat(9_000) + "null]");
+    ByteBuffer row = shares.getFirst().bytes();
 
-    RowSchema.of(layout, 1).check(row, 1, 0);
-    assertThatThrownBy(() -> RowSchema.of(layout, 0).check(row, 1, 0))
+    RowSchema.of(layout, 0).check(row, 1, 0);
+    byte[] file = ByteBufUtil.getBytes(encode(layout).getFirst().bytes());
+    assertThat(new FlushReader(layout, new StoredFile(file)).schemaId()).isEqualTo(1);
+    assertThatThrownBy(() -> RowSchema.of(layout(before, schema(1, list(2))), 0).check(row, 1, 0))
         .hasMessageContaining("before the table took streams");
   }
 
