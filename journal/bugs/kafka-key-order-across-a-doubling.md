@@ -61,4 +61,6 @@ A later test of Kafka and followers found two more, which 0.4.0 has too.
   Now the parents are looked at again just before a child's first rows are sent, and a fetched or committed offset that has fallen begins a new wait. That Fetch takes at least 1 s. Checking at the read would not do, since a page can be held for 10 s. No node can take back an answer that is on its way as the consumer goes back.
 - The child's first record had been erased, so a search by time gave its second offset, where nothing waits. 27,649 records came late. The search now answers with the child's earliest offset if it has passed over no record.
 
+**Looked at again, and still open.** By reasoning alone, two narrower rules fail too. Waiting without limit for a group that commits would stop it for good if the parent's last rows are erased, or if it commits the offset of its last record and not the next. Waiting without limit for a member that has the parent itself would deadlock a program that pauses one partition until another has data, as a merge by time does. A node now logs each wait that it gives up, which is a sign and no fix. `ParentsTest.aChildWaitsForAPausedParent` is expected to fail.
+
 **Tests:** `DoublingTest.aGroupGetsAKeysRecordsInOrder` with Java's client and `test_members_get_a_keys_rows_in_order_across_a_doubling` with librdkafka, both under both protocols. `ParentsTest` has the rules.

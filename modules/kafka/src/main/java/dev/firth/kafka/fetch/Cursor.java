@@ -6,6 +6,7 @@ import dev.firth.tables.BucketPage;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class Cursor {
   private final Loop loop;
   private final BodyBudget.Claim memory;
   private final Runnable changed;
+  private final BooleanSupplier windowIsFull;
   private long offset = -1;
   private long end = -1;
   private Lag lag = Lag.UNKNOWN;
@@ -46,8 +48,18 @@ final class Cursor {
   private @Nullable BucketPage page;
   private Errors error = Errors.NONE;
 
-  /** {@code changed} runs whenever a read ends. */
-  Cursor(Loop loop, Topic topic, int bucket, BodyBudget.Claim memory, Runnable changed) {
+  /**
+   * {@code changed} runs whenever a read ends. {@code windowIsFull} tells whether the connection's
+   * other cursors hold all that they may.
+   */
+  Cursor(
+      Loop loop,
+      Topic topic,
+      int bucket,
+      BodyBudget.Claim memory,
+      Runnable changed,
+      BooleanSupplier windowIsFull) {
+    this.windowIsFull = windowIsFull;
     this.loop = loop;
     this.topic = topic;
     this.bucket = bucket;
@@ -99,7 +111,7 @@ final class Cursor {
     var read = topic.read(bucket, offset, maxBytes, lag == Lag.AT_END ? LONG_WAIT_MS : shortWaitMs);
     reading = read;
     var _ =
-        read.thenAccept(this::hold)
+        read.thenAccept(found -> hold(found, maxBytes))
             .whenComplete(
                 (_, failure) -> {
                   if (!read.isCancelled()) {
@@ -203,7 +215,7 @@ final class Cursor {
     dropPage();
   }
 
-  private void hold(BucketPage found) {
+  private void hold(BucketPage found, int askedBytes) {
     table = found.table().ref();
     end = found.end();
     if (found.next() == offset) {
@@ -213,6 +225,11 @@ final class Cursor {
     }
     lag = found.next() < end ? Lag.BEHIND : Lag.UNKNOWN;
     lastPageBytes = found.bytes();
+    if (expectedBytes == 0 && lastPageBytes > askedBytes && windowIsFull.getAsBoolean()) {
+      // One large row from each partition would leave no memory to encode any. It waits its turn.
+      lag = Lag.BEHIND;
+      return;
+    }
     memory.resize(lastPageBytes);
     readMs = loop.nowMs();
     page = found;

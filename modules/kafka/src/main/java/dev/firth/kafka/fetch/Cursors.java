@@ -99,7 +99,10 @@ final class Cursors {
         cursors
             .computeIfAbsent(topic, _ -> new HashMap<>())
             .computeIfAbsent(
-                bucket, _ -> new Cursor(loop, topic, bucket, budget.open(), this::reviewSoon));
+                bucket,
+                _ ->
+                    new Cursor(
+                        loop, topic, bucket, budget.open(), this::reviewSoon, this::windowIsFull));
     // The sweep is late if the node was paused, and the rows may have been erased meanwhile.
     var _ = cursor.expireBefore(loop.nowMs() - KEEP_MS);
     cursor.seek(offset);
@@ -268,7 +271,8 @@ final class Cursors {
     long used = all().mapToLong(Cursor::bytes).sum();
     // Pages of partitions that the client has paused must not hold up all the others.
     boolean catchingUp =
-        open.cursors().stream().anyMatch(cursor -> cursor.isBehind() && !cursor.isIdle());
+        windowIsFull()
+            || open.cursors().stream().anyMatch(cursor -> cursor.isBehind() && !cursor.isIdle());
     long waitMs = Math.min(open.waitMs() / 2, SHORT_WAIT_MS);
     for (Cursor cursor : idle) {
       if (!cursor.isBehind()) {
@@ -279,6 +283,11 @@ final class Cursors {
         catchingUp = true;
       }
     }
+  }
+
+  /** Pages of partitions that the client has paused do not count. */
+  private boolean windowIsFull() {
+    return poll != null && poll.cursors().stream().mapToLong(Cursor::bytes).sum() >= WINDOW_BYTES;
   }
 
   private Stream<Cursor> all() {

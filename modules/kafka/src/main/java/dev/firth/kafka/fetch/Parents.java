@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps each key's rows in order across a doubling, for one connection and table. The first read of
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * on the loop.
  */
 final class Parents {
+  private static final Logger LOG = LoggerFactory.getLogger(Parents.class);
+
   /** How long parents that stand still are waited for. A group need not commit at all. */
   static final long STILL_MS = 30_000;
 
@@ -74,6 +78,7 @@ final class Parents {
   /** By bucket, the offset of its last read. */
   private final Map<Integer, Long> lastRead = new HashMap<>();
 
+  private String name = "";
   private long origin;
   private boolean looking;
 
@@ -83,6 +88,7 @@ final class Parents {
   }
 
   void learn(StreamTable table) {
+    name = table.ref().name().toString();
     if (origin != table.origin()) {
       close();
       origin = table.origin();
@@ -239,8 +245,13 @@ final class Parents {
               } else if (!wait.over.isDone()) {
                 // A finished wait keeps what it saw last, to show a later rewind.
                 wait.answered = known != null;
-                if ((known != null && arePassed(known, bucket, wait, askedMs))
-                    || askedMs >= wait.movedMs + (wait.commits ? BATCH_MS : STILL_MS)) {
+                if (known != null && arePassed(known, bucket, wait, askedMs)) {
+                  wait.over.complete(null);
+                } else if (askedMs >= wait.movedMs + (wait.commits ? BATCH_MS : STILL_MS)) {
+                  LOG.warn(
+                      "A Kafka consumer has stood still in the parent of partition {} of {}, so it may now get a key's later rows first",
+                      bucket,
+                      name);
                   wait.over.complete(null);
                 }
               }

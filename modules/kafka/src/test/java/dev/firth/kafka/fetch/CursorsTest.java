@@ -66,6 +66,25 @@ class CursorsTest {
   }
 
   @Test
+  void largeRowsOfManyPartitionsTakeTurnsInTheWindow() {
+    int rowBytes = Cursors.WINDOW_BYTES + 1;
+    long[] offsets = new long[4];
+    fetch(offsets);
+    IntStream.range(0, 4).forEach(bucket -> give(bucket, rowBytes, 1));
+
+    for (int bucket = 0; bucket < 4; bucket++) {
+      assertThat(budget.used()).isEqualTo(rowBytes);
+      send(cursors.seek(NAME, bucket, 0));
+      offsets[bucket]++;
+      var next = fetch(offsets);
+      if (bucket < 3) {
+        give(bucket + 1, rowBytes, 1);
+        assertThat(next).isDone();
+      }
+    }
+  }
+
+  @Test
   void aClientThatSeldomFetchesGetsItsSlowPartitionToo() {
     var first = fetch(0, 0);
     give(0, 10, 1);

@@ -132,6 +132,15 @@ class ParentsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A consumer that has paused a parent looks like one that will never read it",
+      withExceptions = AssertionError.class)
+  void aChildWaitsForAPausedParent() {
+    know(List.of(new InGroup(Set.of(0, 1), Map.of())), new Fetched(0, 5));
+    assertWaits(parents.passed(1, 10), 2 * Parents.BATCH_MS);
+  }
+
+  @Test
   void aMemberMaySpendMinutesOnABatchOfTheParent() {
     know(List.of(new InGroup(Set.of(1), Map.of(0, 5L))));
     var child = parents.passed(1, 10);

@@ -21,7 +21,9 @@ import dev.firth.wire.TableRef;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls by which followers read buckets' logs. */
 final class FollowApi {
   private static final int DEFAULT_BYTES = 1 << 20;
+  private static final int REMEMBERED_TABLES = 1_024;
 
   /** How often a waiting read looks whether its client has gone, or the node is leaving. */
   private static final long LOOK_EVERY_MS = 1_000;
@@ -52,6 +55,9 @@ final class FollowApi {
   private final Notice notice;
   private final RowAnswers answers;
   private final BodyBudget budget;
+
+  /** The size of the rows in each table's last answer, least recently read first. */
+  private final SequencedMap<TableName, Long> rowBytes = new LinkedHashMap<>();
 
   FollowApi(Loop loop, Node node, Stamps stamps, Notice notice, BodyBudget budget) {
     this.loop = loop;
@@ -104,7 +110,15 @@ final class FollowApi {
     Function<StreamTable, CompletableFuture<TableRead.Result>> read =
         table -> {
           Supplier<TableRead> reads =
-              () -> new TableRead(loop, reader, budget, table, position.readable(table), maxBytes);
+              () ->
+                  new TableRead(
+                      loop,
+                      reader,
+                      budget,
+                      table,
+                      position.readable(table),
+                      maxBytes,
+                      rowBytes.getOrDefault(name, 0L));
           return unless(hurry, reads.get().start(waitMs), () -> reads.get().start(0));
         };
     return Futures.enter(
@@ -124,8 +138,16 @@ final class FollowApi {
                 .thenCompose(
                     found -> {
                       caller.requireRows(name);
+                      found.rowBytes().ifPresent(bytes -> noteRowBytes(name, bytes));
                       return answers.print(request, position, found, io);
                     }));
+  }
+
+  private void noteRowBytes(TableName table, long bytes) {
+    rowBytes.putLast(table, bytes);
+    if (rowBytes.size() > REMEMBERED_TABLES) {
+      rowBytes.pollFirstEntry();
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.firth.server.api;
 
 import dev.firth.cluster.follow.BucketReader;
+import dev.firth.rowformat.LoggedRows;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.server.net.BodyBudget;
@@ -8,10 +9,12 @@ import dev.firth.tables.BucketPage;
 import dev.firth.tables.StreamTable;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,6 +29,11 @@ import java.util.concurrent.CompletableFuture;
 final class TableRead {
   private static final int BUCKETS_AT_ONCE = 64;
 
+  /**
+   * Large rows are read for so many answers. Those that come too late stay decoded for the next.
+   */
+  private static final long ANSWERS_AHEAD = 5;
+
   /** An answer lists its buckets in a header, which proxies limit to a few kB. */
   private static final int MAX_PAGES = 128;
 
@@ -33,7 +41,16 @@ final class TableRead {
   private static final long LINGER_MS = 2;
 
   /** The pages of the buckets that have advanced, all in the table's current schema. */
-  record Result(StreamTable table, SequencedMap<Integer, BucketPage> pages) {}
+  record Result(StreamTable table, SequencedMap<Integer, BucketPage> pages) {
+    /** The mean size of its rows, if it has any. */
+    OptionalLong rowBytes() {
+      List<LoggedRows> runs =
+          pages.values().stream().flatMap(page -> page.rows().stream()).toList();
+      long rows = runs.stream().mapToLong(LoggedRows::rowCount).sum();
+      long bytes = pages.values().stream().mapToLong(BucketPage::bytes).sum();
+      return rows == 0 ? OptionalLong.empty() : OptionalLong.of(bytes / rows);
+    }
+  }
 
   private final Loop loop;
   private final BucketReader reader;
@@ -42,6 +59,12 @@ final class TableRead {
   private final Map<Integer, Long> offsets;
   private final List<Integer> buckets;
   private final int maxBytes;
+
+  private final int atOnce;
+
+  /** Whether one row from each bucket would overfill the answer. A read gives at least one. */
+  private final boolean hasLargeRows;
+
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private final Map<Integer, CompletableFuture<?>> reads = new HashMap<>();
   private final SequencedMap<Integer, BucketPage> pages = new LinkedHashMap<>();
@@ -49,13 +72,15 @@ final class TableRead {
   private long bytes;
   private int unanswered;
 
+  /** {@code rowBytes} is the size that rows are expected to have, or 0. */
   TableRead(
       Loop loop,
       BucketReader reader,
       BodyBudget budget,
       StreamTable table,
       Map<Integer, Long> offsets,
-      int maxBytes) {
+      int maxBytes,
+      long rowBytes) {
     this.loop = loop;
     this.reader = reader;
     this.budget = budget;
@@ -66,6 +91,18 @@ final class TableRead {
     buckets = new ArrayList<>(offsets.keySet());
     // An answer may be full before every bucket has had its turn.
     Collections.shuffle(buckets);
+    atOnce = Math.clamp(ANSWERS_AHEAD * maxBytes / Math.max(1, rowBytes), 1, BUCKETS_AT_ONCE);
+    hasLargeRows = rowBytes * Math.min(buckets.size(), BUCKETS_AT_ONCE) > maxBytes;
+    if (hasLargeRows) {
+      // Buckets share the decoding of their files only while they stay close together.
+      buckets.sort(Comparator.comparingDouble(this::partRead));
+    }
+  }
+
+  private double partRead(int bucket) {
+    long start = table.start(bucket);
+    return (double) (offsets.getOrDefault(bucket, start) - start)
+        / Math.max(1, table.committed(bucket) - start);
   }
 
   /** Fails if the read of any bucket does. Cancelling the result ends the wait. */
@@ -81,7 +118,7 @@ final class TableRead {
   }
 
   private void sweep(int from, long waitMs) {
-    int to = Math.min(buckets.size(), from + BUCKETS_AT_ONCE);
+    int to = Math.min(buckets.size(), from + atOnce);
     if (from < to && !isFull()) {
       // Rows that are ready must not wait for another bucket's next segment.
       read(
@@ -96,7 +133,7 @@ final class TableRead {
   }
 
   private void read(List<Integer> some, long waitMs, Runnable afterAll) {
-    int share = maxBytes / Math.min(buckets.size(), BUCKETS_AT_ONCE);
+    int share = maxBytes / Math.min(buckets.size(), atOnce);
     unanswered = some.size();
     for (int bucket : some) {
       if (result.isDone()) {
@@ -110,6 +147,8 @@ final class TableRead {
           taken -> {
             if (--unanswered == 0) {
               loop.execute(afterAll);
+            } else if (hasLargeRows && isFull()) {
+              loop.execute(this::finish);
             } else if (taken && waitMs > 0 && pages.size() == 1) {
               loop.schedule(LINGER_MS, this::finish);
             }
