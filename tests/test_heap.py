@@ -1,12 +1,15 @@
 """The heap that the launcher gives a node, and a small node under large requests."""
 
+import os
 import re
 import subprocess
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 
-from dev_cluster import FIRTH, clean_environment, eventually
+import firth
+from dev_cluster import FIRTH, clean_environment, dev_cluster, eventually
 from flood import CLOSED, OK, flooded_node
 
 
@@ -20,6 +23,18 @@ def test_a_large_write_wastes_at_most_a_hundredth_of_the_heap(memory: str) -> No
 
     flags = {name: int(value) for name, value in re.findall(r"(\w+) += (\d+) ", printed)}
     assert flags["G1HeapRegionSize"] <= flags["MaxHeapSize"] / 100
+
+
+def test_the_smallest_node_takes_the_largest_compressed_write(tmp_path: Path) -> None:
+    schema = pa.schema([("robot", pa.string()), ("frame", pa.binary())])
+    with (
+        dev_cluster(tmp_path, 1, memory="768m") as cluster,
+        firth.Client(cluster.url, compress=True, give_up_after_s=60) as client,
+    ):
+        client.create_table("test.frames", schema, key="robot")
+        row = {"robot": "r", "frame": os.urandom(29 << 20) + bytes(2 << 20)}
+
+        assert client.writer("test.frames").write(row).result().parts[0].offset == 0
 
 
 # The limit in docs/kafka.md.

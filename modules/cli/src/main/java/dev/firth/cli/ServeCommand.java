@@ -7,6 +7,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.MemoryUse;
 import dev.firth.server.NodeServer;
 import dev.firth.server.ServerSettings;
+import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
 import dev.firth.store.s3.S3Settings;
 import dev.firth.store.s3.S3Store;
@@ -138,7 +139,7 @@ final class ServeCommand implements Callable<Integer> {
         node,
         listen.http(),
         listen.flight(),
-        MemoryUse.REQUESTS.limit(heap),
+        Math.max(MemoryUse.REQUESTS.limit(heap), BodyBudget.LEAST_BYTES),
         Connections.Limits.within(MemoryUse.CONNECTIONS.limit(heap), mostOpenFiles()),
         listen.tls(),
         secret.tokens(),

@@ -101,6 +101,19 @@ class FlightTest {
     cluster.awaitBodyBytes(bytes -> bytes == 0);
   }
 
+  @Test
+  void namesTheSizeOfABatchThatIsTooLargeToReadAfterTheResultsBeforeIt() throws Exception {
+    cluster.createTable("fleet.vast", 1);
+    try (FlightWriter writer = new FlightWriter(cluster, 0, null, "fleet.vast", "robot")) {
+      writer.send("w:1", "r");
+      writer.send("w:2", "r".repeat(66 << 20));
+
+      assertThat(writer.read().at("/parts/0/offset").asInt(-1)).isZero();
+      assertThatThrownBy(writer::read).hasMessageContaining("exceeds the limit");
+    }
+    cluster.awaitBodyBytes(bytes -> bytes == 0);
+  }
+
   /**
    * Batches that follow it would be read by the first, and their values land in the wrong columns.
    */

@@ -231,6 +231,26 @@ class HttpTest {
   }
 
   @Test
+  void refusesAnUploadAtItsStartWhileTheRoomIsPromisedToAnother() throws Exception {
+    String body = row("r", 1) + " ".repeat(20 << 20);
+    String expecting = "Expect: 100-continue\r\n\r\n";
+    try (Socket first = connect();
+        Socket second = connect()) {
+      first
+          .getOutputStream()
+          .write((head("w:1", body.length()).strip() + "\r\n" + expecting).getBytes(UTF_8));
+      assertThat(new String(first.getInputStream().readNBytes(12), UTF_8)).endsWith("100");
+      second
+          .getOutputStream()
+          .write((head("w:2", body.length()).strip() + "\r\n" + expecting).getBytes(UTF_8));
+
+      assertThat(new String(second.getInputStream().readNBytes(12), UTF_8)).endsWith("429");
+      assertThat(cluster.write(0, table, "w:3", row("r", 3)).status()).isEqualTo(200);
+    }
+    cluster.awaitBodyBytes(bytes -> bytes == 0);
+  }
+
+  @Test
   void logsNothingOfConnectionsThatAreResetAsTheyUpgrade() throws Exception {
     PrintStream usual = System.err;
     ByteArrayOutputStream log = new ByteArrayOutputStream();

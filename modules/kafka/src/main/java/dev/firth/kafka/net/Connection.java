@@ -4,7 +4,10 @@ import dev.firth.server.auth.Caller;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
 import dev.firth.server.net.Refusals;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
+import dev.firth.wire.Timeouts;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -14,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -22,6 +26,7 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.ResponseHeader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's connection. Its requests are worked on side by side and answered in order. It is not
@@ -71,6 +76,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private int unansweredQueries;
   private boolean advancing;
 
+  /** Whether a request has been refused, and the connection only sends the answers before it. */
+  private boolean ending;
+
   Connection(
       Channel channel,
       Apis apis,
@@ -90,8 +98,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
-    frames.add((ByteBuf) bytes);
-    advance();
+    if (ending) {
+      ((ByteBuf) bytes).release();
+    } else {
+      frames.add((ByteBuf) bytes);
+      advance();
+    }
   }
 
   @Override
@@ -128,13 +140,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     advancing = true;
     try {
       sendAnswers();
-      while (takesRequests()
-          && isCaughtUp()
-          && frames.next(apis.sasl().callerOf(session) != null)
-              instanceof FrameReader.Frame frame) {
+      while (takesRequests() && isCaughtUp() && nextFrame() instanceof FrameReader.Frame frame) {
         start(frame);
       }
-      boolean reading = takesRequests();
+      if (ending && unanswered.isEmpty()) {
+        // Closing while the client still sends would reset the connection, and lose the answers.
+        var _ =
+            channel
+                .eventLoop()
+                .schedule(Refusals.closer(channel), Timeouts.SILENT_MS, TimeUnit.MILLISECONDS);
+      }
+      boolean reading = ending || takesRequests();
       frames.reading(reading);
       channel.config().setAutoRead(reading);
     } catch (RuntimeException e) {
@@ -142,6 +158,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
       var _ = channel.flush().close();
     } finally {
       advancing = false;
+    }
+  }
+
+  /**
+   * A request for which there is no memory ends the connection, but only after the answers before
+   * it. A producer would otherwise upload those requests again, and be refused at the same place.
+   */
+  private FrameReader.@Nullable Frame nextFrame() {
+    try {
+      return frames.next(apis.sasl().callerOf(session) != null);
+    } catch (FirthException e) {
+      if (e.code() != ErrorCode.OVERLOADED || unanswered.isEmpty()) {
+        throw e;
+      }
+      traffic.refused(session, e);
+      frames.close();
+      ending = true;
+      return null;
     }
   }
 

@@ -14,8 +14,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts a connection's bytes into requests. Each is copied to the heap and charged to the node's
- * budget as it arrives, so a client cannot hold memory that it only announces.
+ * Cuts a connection's bytes into requests. Each is admitted by its length, and is copied to the
+ * heap and charged to the node's budget as it arrives.
  */
 final class FrameReader {
   /** A frame's length, and the API key that decides how long it may be. */
@@ -57,6 +57,7 @@ final class FrameReader {
         prefix.put(bytes.readByte());
       } else if (fill(bytes, checkedLength(authenticated))) {
         Frame frame = new Frame(ByteBuffer.wrap(body).putShort(0, apiKey()), memory);
+        memory.arrived();
         memory.awaitClient(false);
         memory = claims.get();
         body = new byte[0];
@@ -100,6 +101,9 @@ final class FrameReader {
     int count = Math.min(bytes.readableBytes(), length - filled);
     if (filled + count > body.length) {
       int capacity = Math.min(length, 4 * (filled + count));
+      if (body.length == 0 && filled + count < length && length > MAX_UNAUTHENTICATED_BYTES) {
+        memory.expect(length);
+      }
       memory.resize(capacity);
       body = Arrays.copyOf(body, capacity);
     }

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -94,11 +95,27 @@ class ConnectionTest {
 
   @Test
   void memoryIsChargedForWhatArrivesAndNotForWhatIsAnnounced() {
-    channel.writeInbound(Unpooled.buffer().writeInt(FrameReader.MAX_PRODUCE_BYTES).writeZero(100));
+    channel.writeInbound(Unpooled.buffer().writeInt(5 << 20).writeZero(100));
     assertThat(budget.used()).isBetween(100L, 1_000L);
 
-    channel.writeInbound(Unpooled.buffer().writeZero(9 << 20));
+    EmbeddedChannel second = connect(null);
+    second.writeInbound(Unpooled.buffer().writeInt(5 << 20).writeZero(100));
+    assertThat(second.isOpen()).as("one for which no room can be promised").isFalse();
+    assertThat(channel.isOpen()).isTrue();
+  }
+
+  @Test
+  void aRequestWithoutRoomEndsTheConnectionOnlyAfterTheAnswersBeforeIt() {
+    channel.writeInbound(produce(1, 1), Unpooled.buffer().writeInt(9 << 20).writeZero(100));
+    channel.writeInbound(Unpooled.buffer().writeZero(9 << 20), produce(3, 1));
+
+    answer(0);
+
+    assertThat(answered()).containsExactly(1);
+    channel.advanceTimeBy(1, TimeUnit.MINUTES);
+    channel.runPendingTasks();
     assertThat(channel.isOpen()).isFalse();
+    assertThat(calls).hasSize(1);
   }
 
   @Test

@@ -72,12 +72,18 @@ final class Arrivals extends Http2FrameListenerDecorator {
       ChannelHandlerContext context, int stream, ByteBuf data, int padding, boolean last)
       throws Http2Exception {
     Inbox inbox = inboxes.get(stream);
-    if (inbox != null) {
-      inbox.arrived(data.readableBytes());
-      if (inbox.isOpen()) {
-        Connections.used(context.channel());
-      }
+    if (inbox == null) {
+      return super.onDataRead(context, stream, data, padding, last);
     }
-    return super.onDataRead(context, stream, data, padding, last);
+    int taken = inbox.arrived(data);
+    if (inbox.isOpen()) {
+      Connections.used(context.channel());
+    }
+    if (!inbox.hasSeenTooLarge()) {
+      return super.onDataRead(context, stream, data, padding, last);
+    }
+    // gRPC would reset the stream at the sight of that length, and give no reason.
+    int dropped = data.readableBytes() - taken;
+    return dropped + super.onDataRead(context, stream, data.readSlice(taken), padding, false);
   }
 }

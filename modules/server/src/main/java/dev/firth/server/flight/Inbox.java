@@ -3,6 +3,7 @@ package dev.firth.server.flight;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Connections;
 import dev.firth.wire.FirthException;
+import io.netty.buffer.ByteBuf;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class Inbox {
 
   private final BodyBudget budget;
   private final BodyBudget.Claim claim;
+  private final MessageBounds bounds = new MessageBounds();
   private @Nullable Results results;
   private Connections.@Nullable Seat seat;
   private long waitingBytes;
@@ -28,6 +30,7 @@ final class Inbox {
   private long heldOfBegunBytes;
   private boolean arrivals;
   private boolean awaitsRoom;
+  private boolean admitted;
 
   Inbox(BodyBudget budget, Executor home) {
     this.budget = budget;
@@ -40,7 +43,9 @@ final class Inbox {
     seat = taken;
   }
 
-  void arrived(int bytes) {
+  /** Counts the bytes up to any message that is too large, and tells how many those are. */
+  int arrived(ByteBuf in) {
+    int bytes = bounds.follow(in);
     waitingBytes += bytes;
     arrivals = true;
     claim.moved(bytes);
@@ -51,6 +56,29 @@ final class Inbox {
       abort(BodyBudget.full());
     }
     charge();
+    admitNext();
+    return bytes;
+  }
+
+  /** Whether a message is too large to be read. It ends the call when its turn comes. */
+  boolean hasSeenTooLarge() {
+    return bounds.hasSeenTooLarge();
+  }
+
+  /** A message is admitted when its turn comes, so a call that is held back is promised nothing. */
+  private void admitNext() {
+    if (results == null || results.isEnding()) {
+      return;
+    } else if (bounds.excessiveLength() > 0) {
+      results.endAsTooLarge(bounds.excessiveLength());
+    } else if (!admitted && bounds.awaitedBytes() > 0) {
+      admitted = true;
+      try {
+        claim.expect(bounds.awaitedBytes());
+      } catch (FirthException full) {
+        results.end(full);
+      }
+    }
   }
 
   /** Whether bytes have arrived since the last call of this. */
@@ -84,6 +112,8 @@ final class Inbox {
 
   /** Notes that a whole message is here, so that it is for the node to free the memory. */
   void begun() {
+    admitted = false;
+    claim.arrived();
     claim.awaitClient(false);
   }
 
@@ -109,6 +139,8 @@ final class Inbox {
     heldOfBegunBytes = 0;
     charge();
     claim.awaitClient(true);
+    bounds.finished();
+    admitNext();
   }
 
   /**

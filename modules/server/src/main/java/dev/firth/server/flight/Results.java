@@ -8,7 +8,9 @@ import dev.firth.server.ingest.Receipt;
 import dev.firth.server.ingest.WriteStats;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
+import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Limits;
 import dev.firth.wire.TableName;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -134,6 +136,16 @@ final class Results {
     if (ending == null || ending.isOk()) {
       ending = failure == null ? Status.OK : counted(failure);
     }
+    pace();
+  }
+
+  /** As {@link #end}, with the status that gRPC has for a message that is too large to read. */
+  void endAsTooLarge(long bytes) {
+    String why =
+        "A message of %d bytes exceeds the limit; send batches of at most %d bytes"
+            .formatted(bytes, Limits.WRITE_BYTES);
+    stats.refused(caller, null, table, ErrorCode.TOO_LARGE, why);
+    ending = Status.RESOURCE_EXHAUSTED.withDescription(why);
     pace();
   }
 

@@ -60,10 +60,10 @@ final class UpgradedCall extends ServerCall<byte[], byte[]> {
   private final class Reader extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
-      inbox.arrived(in.readableBytes());
+      ByteBuf taken = in.readSlice(inbox.arrived(in));
       Connections.used(channel);
-      while (in.isReadable() && !closed) {
-        take(in);
+      while (taken.isReadable() && !closed) {
+        take(taken);
       }
       deliver();
     }
@@ -84,8 +84,8 @@ final class UpgradedCall extends ServerCall<byte[], byte[]> {
       return;
     }
     int size = prefix.getInt(1);
-    if (prefix.get(0) != MESSAGE || size < 0 || size > FlightServer.MESSAGE_BYTES) {
-      inbox.abort(new FirthException(ErrorCode.INVALID, "A frame has a wrong flag or length"));
+    if (prefix.get(0) != MESSAGE) {
+      inbox.abort(new FirthException(ErrorCode.INVALID, "A frame has a wrong flag"));
       closed = true;
       return;
     }

@@ -28,6 +28,11 @@ final class Body {
     claim.grow(headBytes);
   }
 
+  /** Throws if there is no room for the body that is about to be read. */
+  void expect() {
+    claim.expect(announced);
+  }
+
   /** See {@link BodyBudget.Claim#awaitClient}. */
   void awaitClient(boolean awaits) {
     claim.awaitClient(awaits);
@@ -39,7 +44,11 @@ final class Body {
     if (size + count > bytes.length) {
       long ceiling = announced >= 0 ? announced : Limits.WRITE_BYTES;
       int capacity = (int) Math.min(ceiling, Math.max(FIRST_BYTES, 2L * (size + count)));
-      claim.grow(capacity - bytes.length);
+      if (announced >= 0) {
+        claim.grow(capacity - bytes.length);
+      } else {
+        claim.growOpenEnded(capacity - bytes.length);
+      }
       bytes = Arrays.copyOf(bytes, capacity);
     }
     chunk.readBytes(bytes, size, count);
@@ -49,6 +58,7 @@ final class Body {
 
   /** The whole body, which is the node's to free from now on. */
   byte[] bytes() {
+    claim.arrived();
     claim.awaitClient(false);
     if (size < bytes.length) {
       bytes = Arrays.copyOf(bytes, size);

@@ -211,7 +211,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             ? upload.awaitTurn(route.arguments(), headers, length, caller, context.executor())
             : null;
     if (turn == null) {
-      invite(head);
+      invite(request);
     } else {
       await(turn, request);
     }
@@ -242,7 +242,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                     request.body(),
                     request.call());
             request.body().awaitClient(true);
-            invite(head);
+            try {
+              invite(request);
+            } catch (FirthException full) {
+              refuse(head, full, false);
+            }
           }
           responses.hold(false);
         },
@@ -254,8 +258,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         });
   }
 
-  private void invite(HttpRequest head) {
-    if (HttpUtil.is100ContinueExpected(head)) {
+  private void invite(Incoming request) {
+    request.body().expect();
+    if (HttpUtil.is100ContinueExpected(request.head())) {
       responses.reserve().fill(Responses.interim(HttpResponseStatus.CONTINUE));
     }
   }

@@ -10,29 +10,47 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.Limits;
 import dev.firth.wire.Timeouts;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The memory that a node holds for its clients' bytes, on any port: requests that have arrived in
- * part or wait to be taken in, and answers that have not been read. It is charged as bytes arrive,
- * so a sender cannot hold what it only announces. Any thread may call.
+ * part or wait to be taken in, and answers that have not been read. It is charged as bytes arrive.
+ * Any thread may call.
  *
  * <p>Two rules keep one client from taking it from others. The larger a claim, the more it must
  * leave free for smaller ones. And when memory is short, it is taken back from the clients that are
  * not keeping up, whose connections are closed.
+ *
+ * <p>An upload that is refused starts again from its first byte. So a large one is refused at its
+ * start, or else promised the room for all of it: see {@link Claim#expect}. Promises hold back only
+ * other large uploads, so a sender takes nothing from small writes by what it only announces.
  */
 public final class BodyBudget {
+  /** The least limit at which the largest write fits both compressed and expanded. */
+  public static final long LEAST_BYTES = (2L * Limits.WRITE_BYTES + (4 << 20)) / 3 * 4;
+
   /** A claim this small may take the last of the memory. The largest leaves a quarter. */
   private static final double SMALL_BYTES = 4 << 10;
 
   /** A client keeps up if it sends or reads fast enough to move what it holds in this time. */
   public static final long STALLED_MS = 2 * Timeouts.HANDOFF_MS;
+
+  /**
+   * A large upload keeps up if all of it would arrive in this time, which is twice as long as the
+   * clients wait by default. Evicting one that is merely slow would let none on such links end.
+   */
+  private static final long UPLOAD_MS = 240_000;
+
+  /** An upload of up to this size has little to lose, and needs no promise. */
+  private static final long SMALL_UPLOAD_BYTES = 32 << 10;
 
   /** Looking for clients that are behind visits them all, so it is not done for every refusal. */
   private static final long SEARCH_SPACING_MS = Timeouts.OVERDUE_MS / 10;
@@ -42,6 +60,12 @@ public final class BodyBudget {
   private final HeapBudget heap;
   private final MemoryUse use;
   private final AtomicLong used = new AtomicLong();
+  private final AtomicLong promised = new AtomicLong();
+
+  /** The part of {@link #used} that uploads hold while they have a promise. */
+  private final AtomicLong arriving = new AtomicLong();
+
+  private final Set<Claim> openEnded = ConcurrentHashMap.newKeySet();
   private final Set<Claim> awaitingClients = ConcurrentHashMap.newKeySet();
   private final AtomicLong searchAtMs = new AtomicLong(Long.MIN_VALUE);
 
@@ -56,7 +80,7 @@ public final class BodyBudget {
     this.use = use;
     this.limit = limit;
     this.clock = clockMs;
-    heap.watch(use, used::get);
+    heap.watch(use, this::spokenFor);
   }
 
   public long limit() {
@@ -73,10 +97,11 @@ public final class BodyBudget {
   }
 
   /**
-   * Senders that wait for their turn at a full table may hold half, and leave the rest to others.
+   * Senders that wait for their turn at a full table may hold half of what large uploads leave, and
+   * leave the rest to others.
    */
   public boolean hasRoomToWait() {
-    return used.get() < limit / 2;
+    return used.get() < (limit + arriving.get()) / 2;
   }
 
   /** Throws if the heap is too full even for a write that takes nothing of this budget. */
@@ -110,31 +135,59 @@ public final class BodyBudget {
         ErrorCode.OVERLOADED, "The node has no memory left for request bodies; try again");
   }
 
+  private long spokenFor() {
+    return used.get() + promised.get();
+  }
+
   private long ceilingFor(long claimBytes) {
     double size = Math.log(claimBytes / SMALL_BYTES) / Math.log(Limits.WRITE_BYTES / SMALL_BYTES);
     return limit - (long) (Math.clamp(size, 0, 1) * (double) limit / 4);
   }
 
-  /** Evicts those that are behind, the largest first, until no more than this is in use. */
+  /** A claim and its size at one moment, since sizes change while they are sorted. */
+  private record Holder(Claim claim, long bytes) {}
+
+  /** Evicts those that are behind, the largest first, until no more than this is spoken for. */
   private void reclaim(long targetBytes, Claim spared) {
     long nowMs = clock.getAsLong();
     long dueMs = searchAtMs.get();
     if (nowMs < dueMs || !searchAtMs.compareAndSet(dueMs, nowMs + SEARCH_SPACING_MS)) {
       return;
     }
-    record Holder(Claim claim, long bytes) {}
     awaitingClients.stream()
         .filter(claim -> claim != spared && nowMs > claim.behindAtMs)
-        .map(claim -> new Holder(claim, claim.held()))
+        .map(claim -> new Holder(claim, claim.size()))
         .sorted(Comparator.comparingLong(Holder::bytes).reversed())
-        .takeWhile(_ -> used.get() > targetBytes)
+        .takeWhile(_ -> spokenFor() > targetBytes)
         .forEach(holder -> holder.claim().evict());
+  }
+
+  /** Evicts uploads of unknown length that have come no further than this, the smallest first. */
+  private void makeWayFor(Claim upload, BooleanSupplier fits) {
+    long ownBytes = upload.held();
+    List<Holder> lesser =
+        openEnded.stream()
+            .filter(claim -> claim != upload)
+            .map(claim -> new Holder(claim, claim.held()))
+            .filter(holder -> holder.bytes() <= ownBytes)
+            .sorted(Comparator.comparingLong(Holder::bytes))
+            .toList();
+    for (int i = 0; i < lesser.size() && !fits.getAsBoolean(); i++) {
+      lesser.get(i).claim().evict();
+    }
   }
 
   /** One holder's part of the budget. Its holder uses it from one thread at a time. */
   public final class Claim {
     private final @Nullable Runnable hangUp;
     private long held;
+
+    /** What is left of its promise. */
+    private long due;
+
+    /** Whether a large upload is arriving. Its buffers may take all of its promise early. */
+    private boolean isUpload;
+
     private boolean awaitsClient;
     private boolean listed;
     private boolean evicted;
@@ -147,12 +200,56 @@ public final class BodyBudget {
 
     /** Holds more, or throws {@link ErrorCode#OVERLOADED} and holds what it did. */
     public void grow(long bytes) {
+      if (growAsPromised(bytes)) {
+        return;
+      }
       // Most of the time the budget is far from full, and the ceiling need not be worked out.
       long ceiling = used.get() + bytes < limit / 2 ? limit : ceilingFor(held() + bytes);
       if (used.get() + bytes > ceiling) {
         reclaim(Math.min(limit / 2, ceiling - bytes), this);
       }
       growBelow(ceiling, bytes);
+    }
+
+    /**
+     * Asks for room for so many more bytes, which the client has announced, until it has {@link
+     * #arrived}. It is still charged as it grows. Throws {@link ErrorCode#OVERLOADED} if they would
+     * not fit beside all that has been promised to others.
+     */
+    public void expect(long bytes) {
+      if (bytes <= SMALL_UPLOAD_BYTES) {
+        return;
+      }
+      long ceiling = ceilingFor(held() + bytes);
+      if (!fitsBesidePromises(ceiling, bytes)) {
+        reclaim(Math.min(limit / 2, ceiling - bytes), this);
+      }
+      promise(ceiling, bytes);
+    }
+
+    /**
+     * As {@link #grow}, for an upload whose length is not known, so that nothing can be promised.
+     * When memory is short, those that have sent the least make way for it.
+     */
+    public void growOpenEnded(long bytes) {
+      if (held() + bytes > 2 * SMALL_UPLOAD_BYTES) {
+        long ceiling = ceilingFor(held() + bytes);
+        if (!fitsBesidePromises(ceiling, bytes)) {
+          reclaim(Math.min(limit / 2, ceiling - bytes), this);
+          makeWayFor(this, () -> fitsBesidePromises(ceiling, bytes));
+        }
+        promise(ceiling, bytes);
+        becomeOpenEnded();
+      }
+      grow(bytes);
+    }
+
+    /** Notes that the upload has ended, and gives up what is left of its promise. */
+    public synchronized void arrived() {
+      if (isUpload) {
+        update(held, 0);
+        setUpload(false);
+      }
     }
 
     /** Counts memory that is already in use, so that others are refused sooner. */
@@ -170,8 +267,9 @@ public final class BodyBudget {
       }
     }
 
-    public void release() {
-      shrinkTo(0);
+    public synchronized void release() {
+      update(0, 0);
+      setUpload(false);
     }
 
     /** Says whether it is now for the client, and not the node, to free this memory. */
@@ -184,7 +282,7 @@ public final class BodyBudget {
     public synchronized void moved(long bytes) {
       if (listed) {
         long nowMs = clock.getAsLong();
-        long earnedMs = STALLED_MS * bytes / held;
+        long earnedMs = (isUpload ? UPLOAD_MS : STALLED_MS) * bytes / size();
         long fromMs = Math.max(behindAtMs, nowMs - Timeouts.SILENT_MS);
         behindAtMs = Math.min(fromMs + earnedMs, nowMs + Timeouts.SILENT_MS);
       }
@@ -194,12 +292,53 @@ public final class BodyBudget {
       return held;
     }
 
+    private synchronized long size() {
+      return held + due;
+    }
+
+    private boolean fitsBesidePromises(long ceiling, long bytes) {
+      return spokenFor() + bytes <= ceiling && heapHasRoom(bytes);
+    }
+
+    private synchronized boolean heapHasRoom(long bytes) {
+      return held + bytes > HeapBudget.SMALL_BYTES
+          ? heap.hasRoomToGrow(use, size(), bytes)
+          : heap.admitsSmall(use.kind());
+    }
+
+    private synchronized void promise(long ceiling, long bytes) {
+      if (evicted || !fitsBesidePromises(ceiling, bytes)) {
+        throw full();
+      }
+      setUpload(true);
+      update(held, bytes);
+    }
+
+    private synchronized void becomeOpenEnded() {
+      if (isUpload) {
+        openEnded.add(this);
+      }
+    }
+
+    private void setUpload(boolean now) {
+      if (isUpload != now) {
+        isUpload = now;
+        arriving.addAndGet(now ? held : -held);
+        openEnded.remove(this);
+      }
+    }
+
+    /** The heap has counted these bytes already, and they may take the last of the budget. */
+    private synchronized boolean growAsPromised(long bytes) {
+      boolean isKept = due > 0 && bytes <= due && used.get() + bytes <= limit;
+      if (isKept) {
+        add(bytes);
+      }
+      return isKept;
+    }
+
     private synchronized void growBelow(long ceiling, long bytes) {
-      if (evicted
-          || used.get() + bytes > ceiling
-          || !(held + bytes > HeapBudget.SMALL_BYTES
-              ? heap.hasRoomToGrow(use, held, bytes)
-              : heap.admitsSmall(use.kind()))) {
+      if (evicted || used.get() + bytes > ceiling || !heapHasRoom(bytes)) {
         throw full();
       }
       add(bytes);
@@ -210,9 +349,18 @@ public final class BodyBudget {
     }
 
     private void add(long bytes) {
-      used.addAndGet(bytes);
-      held += bytes;
-      if (listed != (awaitsClient && held > 0)) {
+      update(held + bytes, due - Math.clamp(bytes, 0, due));
+    }
+
+    private void update(long nowHeld, long nowDue) {
+      used.addAndGet(nowHeld - held);
+      if (isUpload) {
+        arriving.addAndGet(nowHeld - held);
+        promised.addAndGet(nowDue - due);
+      }
+      held = nowHeld;
+      due = nowDue;
+      if (listed != (awaitsClient && size() > 0)) {
         listed = !listed;
         if (listed) {
           behindAtMs = clock.getAsLong() + Timeouts.SILENT_MS;
@@ -230,7 +378,7 @@ public final class BodyBudget {
           return;
         }
         evicted = true;
-        add(-held);
+        release();
       }
       requireNonNull(hangUp).run();
     }

@@ -14,8 +14,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A frame that did not arrive in one read. Its memory is charged as its bytes come. If the budget
- * refuses, the rest is passed over, so that the share can be refused and the connection go on.
+ * A frame that did not arrive in one read. It is admitted by its length, and charged as its bytes
+ * come. If the budget refuses, the rest is passed over, so that the share can be refused and the
+ * connection go on.
  */
 final class PartialFrame {
   /** The length, the type and the tag. */
@@ -29,11 +30,12 @@ final class PartialFrame {
   private final List<ByteBuf> blocks = new ArrayList<>();
 
   private final BodyBudget.Claim memory;
+  private final boolean isFromPeer;
   private int seen;
   private @Nullable FirthException refusal;
 
-  PartialFrame(BodyBudget.Claim memory) {
-
+  PartialFrame(BodyBudget.Claim memory, boolean isFromPeer) {
+    this.isFromPeer = isFromPeer;
     this.memory = memory;
   }
 
@@ -90,6 +92,7 @@ final class PartialFrame {
 
   void release() {
     blocks.forEach(ByteBuf::release);
+    blocks.clear();
     memory.release();
   }
 
@@ -110,10 +113,15 @@ final class PartialFrame {
 
   private void addBlock(int size) {
     try {
+      // A peer's share has crossed its client's link already, and does not queue behind uploads.
+      if (blocks.isEmpty() && !isFromPeer) {
+        memory.expect(sizeAt(prefix));
+      }
       memory.grow(size);
       blocks.add(BlockPool.SHARED.directBuffer(size, size));
     } catch (FirthException e) {
       refusal = e;
+      release();
     }
   }
 }

@@ -132,7 +132,7 @@ final class StreamConnection implements Link.Reader {
       }
     }
     if (partial == null) {
-      partial = new PartialFrame(claim());
+      partial = new PartialFrame(claim(), isPeer);
       reassureAtMs = server.loop.nowMs() + Timeouts.REASSURE_MS / 2;
     }
     PartialFrame frame = partial;

@@ -9,6 +9,10 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
@@ -17,18 +21,15 @@ class InboxTest {
 
   @Test
   void aMessageThatWaitsForItsTurnCountsOnce() {
-    inbox.open(
-        new Results(
-            new SilentCall(), Caller.UNRESTRICTED, budget, new WriteStats(() -> 0), Runnable::run),
-        null);
-    inbox.arrived(Inbox.PREFIX_BYTES + 1000);
+    open(inbox);
+    inbox.arrived(message(1000));
     inbox.begun();
     inbox.hold(1200);
     assertThat(budget.used()).isEqualTo(1200);
     inbox.finished(1000);
     assertThat(budget.used()).isEqualTo(1200);
 
-    inbox.arrived(Inbox.PREFIX_BYTES + 500);
+    inbox.arrived(message(500));
     inbox.begun();
     inbox.hold(600);
     assertThat(budget.used()).isEqualTo(1800);
@@ -40,7 +41,41 @@ class InboxTest {
     assertThat(budget.used()).isZero();
   }
 
+  @Test
+  void aMessageIsAdmittedByItsLengthOnlyWhenItsTurnComes() {
+    SilentCall call = open(inbox);
+    inbox.arrived(message(10));
+    inbox.begun();
+    inbox.arrived(message(600_000).writerIndex(100));
+    BodyBudget.Claim other = budget.open();
+    other.expect(600_000);
+    other.release();
+
+    inbox.finished(10);
+
+    Inbox later = new Inbox(budget, Runnable::run);
+    SilentCall laterCall = open(later);
+    later.arrived(message(600_000).writerIndex(100));
+    assertThat(laterCall.closedWith).containsExactly(Status.Code.UNAVAILABLE);
+    inbox.arrived(Unpooled.wrappedBuffer(new byte[600_000 - 95]));
+    assertThat(call.closedWith).isEmpty();
+  }
+
+  private SilentCall open(Inbox of) {
+    SilentCall call = new SilentCall();
+    of.open(
+        new Results(call, Caller.UNRESTRICTED, budget, new WriteStats(() -> 0), Runnable::run),
+        null);
+    return call;
+  }
+
+  private static ByteBuf message(int bytes) {
+    return Unpooled.buffer().writeByte(0).writeInt(bytes).writeZero(bytes);
+  }
+
   private static final class SilentCall extends ServerCall<byte[], byte[]> {
+    final List<Status.Code> closedWith = new ArrayList<>();
+
     @Override
     public void request(int messages) {}
 
@@ -51,7 +86,9 @@ class InboxTest {
     public void sendMessage(byte[] message) {}
 
     @Override
-    public void close(Status status, Metadata trailers) {}
+    public void close(Status status, Metadata trailers) {
+      closedWith.add(status.getCode());
+    }
 
     @Override
     public boolean isCancelled() {

@@ -1,14 +1,20 @@
 package dev.firth.server.net;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.firth.runtime.HeapBudget;
 import dev.firth.runtime.MemoryUse;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Limits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BodyBudgetTest {
   private static final int MB = 1 << 20;
@@ -60,6 +66,89 @@ class BodyBudgetTest {
 
     assertThat(shared.used()).isEqualTo(70L * MB);
     assertThatThrownBy(() -> shared.open().grow(2 * MB)).isInstanceOf(FirthException.class);
+  }
+
+  /** Each sender starts again at once when it is refused, evicted or done. */
+  @ParameterizedTest
+  @CsvSource({"true, 20", "true, 60", "false, 20", "false, 60"})
+  void uploadsKeepEndingHoweverManyArriveAtOnce(boolean announced, int seconds) {
+    int atOnce = 128 / 4;
+    for (int senders : List.of(50, 150, 400)) {
+      assertThat(uploadsEnded(senders, announced, seconds))
+          .as("of %d senders in five rounds", senders)
+          .isGreaterThan(3 * atOnce);
+      assertThat(budget.used()).isZero();
+    }
+  }
+
+  private int uploadsEnded(int senders, boolean announced, int seconds) {
+    int step = 4 * MB / seconds;
+    BodyBudget.Claim[] claims = new BodyBudget.Claim[senders];
+    int[] steps = new int[senders];
+    int ended = 0;
+    for (int second = 0; second <= 5 * seconds; second++, nowMs += 1_000) {
+      for (int n = 0; n < senders; n++) {
+        try {
+          if (steps[n]++ == 0) {
+            claims[n] = budget.openFor(() -> {});
+            claims[n].expect(announced ? (long) step * seconds : -1);
+          }
+          if (announced) {
+            claims[n].grow(step);
+          } else {
+            claims[n].growOpenEnded(step);
+          }
+          claims[n].moved(step);
+          if (steps[n] < seconds) {
+            continue;
+          }
+          ended++;
+        } catch (FirthException _) {
+          // It starts again.
+        }
+        claims[n].release();
+        steps[n] = 0;
+      }
+    }
+    Arrays.stream(claims).forEach(BodyBudget.Claim::release);
+    return ended;
+  }
+
+  @Test
+  void aPromiseHoldsBackOnlyLargeUploadsAndOnlyWhileItsSenderKeepsUp() {
+    BodyBudget.Claim dribbling = promise("dribbling", 30 * MB);
+    BodyBudget.Claim slow = promise("slow", 30 * MB);
+    promise("silent", 30 * MB);
+    promise("also silent", 29 * MB);
+    assertThatThrownBy(() -> promise("fifth", 30 * MB)).isInstanceOf(FirthException.class);
+    assertThat(budget.hasRoomToWait()).isTrue();
+    budget.during(100L * MB, () -> completedFuture(null)).join();
+    for (int second = 0; second < 10; second++) {
+      nowMs += 1_000;
+      dribbling.moved(1_000);
+      slow.moved(200_000);
+    }
+
+    for (int n = 0; n < 3; n++, nowMs += 200) {
+      promise("new", 30 * MB).awaitClient(false);
+    }
+
+    assertThat(hungUp).containsExactlyInAnyOrder("dribbling", "silent", "also silent");
+  }
+
+  @Test
+  void theLeastBudgetTakesTheLargestWriteCompressedAndExpanded() {
+    BodyBudget least = new BodyBudget(BodyBudget.LEAST_BYTES, () -> nowMs);
+
+    least.open().grow(Limits.WRITE_BYTES + MB);
+
+    assertThatCode(() -> least.open().grow(Limits.WRITE_BYTES + MB)).doesNotThrowAnyException();
+  }
+
+  private BodyBudget.Claim promise(String name, int bytes) {
+    BodyBudget.Claim claim = budget.openFor(() -> hungUp.add(name));
+    claim.expect(bytes);
+    return claim;
   }
 
   private BodyBudget.Claim hold(String name, int bytes) {

@@ -1,6 +1,7 @@
 package dev.firth.server.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
 import dev.firth.runtime.ManualLoop;
@@ -9,6 +10,7 @@ import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.WriteStats;
 import dev.firth.wire.Ask;
 import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Limits;
 import dev.firth.wire.Place;
@@ -195,6 +197,18 @@ class StreamServerTest extends StreamFixture {
 
     assertThat(answers(channel)).isEqualTo(Map.of(1, "overloaded", 2, "ack"));
     assertThat(budget.used()).isZero();
+  }
+
+  @Test
+  void aFrameThatHasBegunKeepsItsRoomWhileOthersArrive() {
+    ByteBuf large = frame(1, share(TABLE, "large", 0, "k".repeat(600_000)));
+    send(channel, large.readRetainedSlice(100));
+
+    assertThatThrownBy(() -> budget.open().expect(600_000)).isInstanceOf(FirthException.class);
+
+    send(channel, large);
+    assertThat(answers(channel)).isEqualTo(Map.of(1, "ack"));
+    budget.open().expect(600_000);
   }
 
   @Test
