@@ -1,7 +1,6 @@
 package dev.firth.tables;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.tables.ImportTables.Imported;
 import dev.firth.tables.ImportTables.Mark;
 import dev.firth.tables.iceberg.Progress;
@@ -40,7 +39,7 @@ public record Head(
     Map<String, Mark> imports,
     long cleared,
     Applied applied,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ObjectNode view,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewJson view,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Departure departure,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> arrivals) {
   /** A head of a lower format is migrated when it is read. */
@@ -184,7 +183,7 @@ public record Head(
       TableName to,
       long counter,
       @Nullable Table table,
-      @Nullable ObjectNode view) {}
+      @Nullable ViewJson view) {}
 
   /**
    * How many changes that must not be repeated have been made, and the IDs of the latest.

@@ -1,8 +1,11 @@
 package dev.firth.tables;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.firth.runtime.Json;
+import dev.firth.runtime.api.ApiResponse;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -17,8 +20,12 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.Table;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LargeManifestsTest extends HistoryFixture {
   private static final int MANIFESTS = 8;
@@ -82,6 +89,48 @@ class LargeManifestsTest extends HistoryFixture {
         .hasSize(100_000)
         .allMatch(uri -> stats.mayHoldAny(new TreeSet<>(List.of(uri))));
     assertThat(stats.mayHoldAny(new TreeSet<>(List.of("s3://bucket/1/")))).isFalse();
+  }
+
+  /** A refusal makes the engine load the table again, and its next commit needs no rebase. */
+  @ParameterizedTest
+  @CsvSource({"30000, 16, 409", "60000, 256, 200"})
+  void aStaleCommitIsRebasedOnlyIfItsFilesFitTheMemory(int files, int megabytes, int status)
+      throws IOException {
+    cluster.memoryBytes = (long) megabytes << 20;
+    restartNodes();
+    table = cluster.create(1);
+    stream(1);
+    Table engine = engine();
+    Snapshot stale = engine.newFastAppend().appendManifest(manifestOf(engine, files)).apply();
+    stream(1);
+    Object main =
+        Map.of("type", "assert-ref-snapshot-id", "ref", "main", "snapshot-id", stale.parentId());
+    Object added =
+        Map.of(
+            "action",
+            "add-snapshot",
+            "snapshot",
+            Json.MAPPER.readTree(SnapshotParser.toJson(stale)));
+    Object moved =
+        Map.of(
+            "action",
+            "set-snapshot-ref",
+            "ref-name",
+            "main",
+            "type",
+            "branch",
+            "snapshot-id",
+            stale.snapshotId());
+
+    ApiResponse answer =
+        cluster
+            .node(0)
+            .call(
+                "POST",
+                "v1/namespaces/fleet/tables/events",
+                Map.of("requirements", List.of(main), "updates", List.of(added, moved)));
+
+    assertThat(answer.status()).as(new String(answer.body(), UTF_8)).isEqualTo(status);
   }
 
   /** The files lie in three folders, in no order. */

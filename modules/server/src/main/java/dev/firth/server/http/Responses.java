@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import java.nio.ByteBuffer;
 
 /** Turns answers and failures into HTTP. */
 final class Responses {
@@ -31,10 +32,12 @@ final class Responses {
         new DefaultFullHttpResponse(
             HTTP_1_1,
             HttpResponseStatus.valueOf(answer.status()),
-            bodiless ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(answer.body()));
+            bodiless
+                ? Unpooled.EMPTY_BUFFER
+                : Unpooled.wrappedBuffer(answer.parts().toArray(ByteBuffer[]::new)));
     HttpHeaders headers = response.headers();
     headers.set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
-    headers.setInt(HttpHeaderNames.CONTENT_LENGTH, answer.body().length);
+    headers.setInt(HttpHeaderNames.CONTENT_LENGTH, answer.length());
     if (answer.status() == ErrorCode.UNAUTHENTICATED.httpStatus()) {
       headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }

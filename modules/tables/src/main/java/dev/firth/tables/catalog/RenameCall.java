@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Json;
 import dev.firth.runtime.Timing;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
@@ -94,7 +95,9 @@ final class RenameCall {
   private void requireSameSource(Head head) {
     String found =
         ofView
-            ? ViewCalls.require(from, head).path("view-uuid").asText()
+            ? Json.read(ViewCalls.require(from, head).bytes().array(), JsonNode.class)
+                .path("view-uuid")
+                .asText()
             : requireAtRest(from, head, TableCalls.visible(from, head)).uuid().toString();
     if (uuid != null && !uuid.equals(found)) {
       throw refusal(ErrorCode.NOT_FOUND, "It was dropped or renamed meanwhile");

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
 import dev.firth.tables.Head;
+import dev.firth.tables.ViewJson;
 import dev.firth.tables.commit.Change;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.head.NextHead;
@@ -19,6 +19,7 @@ import dev.firth.tables.rules.TableRules;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +49,7 @@ final class ViewCalls {
     this.namespaces = namespaces;
   }
 
-  static ObjectNode require(TableName name, Head head) {
+  static ViewJson require(TableName name, Head head) {
     if (head.view() == null) {
       throw new NoSuchViewException("View does not exist: %s", name);
     }
@@ -111,7 +112,7 @@ final class ViewCalls {
     request.audit().changing("update view", name.toString(), List.of());
     Function<Head, Optional<ViewMetadata>> update =
         head -> {
-          ViewMetadata base = ViewMetadataParser.fromJson(require(name, head));
+          ViewMetadata base = ViewMetadataParser.fromJson(require(name, head).toString());
           return Optional.of(
               TableRules.judge(
                   () -> {
@@ -183,22 +184,24 @@ final class ViewCalls {
                         .thenCompose(again -> change(name, again, sender, once, edit)));
   }
 
-  private static ObjectNode toJson(ViewMetadata view) {
-    byte[] json = ViewMetadataParser.toJson(view).getBytes(UTF_8);
-    if (json.length > Bodies.SMALL_BYTES) {
+  private static ViewJson toJson(ViewMetadata view) {
+    ViewJson json = new ViewJson(ViewMetadataParser.toJson(view));
+    if (json.bytes().remaining() > Bodies.SMALL_BYTES) {
       throw new FirthException(
           ErrorCode.TOO_LARGE,
           "A view may take %d bytes with its history and all its schemas. Drop it and create it again"
               .formatted(Bodies.SMALL_BYTES));
     }
-    return Json.read(json, ObjectNode.class);
+    return json;
   }
 
   /** A view has no metadata file. Clients open none, but tell versions apart by its location. */
   private ApiResponse respond(TableName name, Head head) {
-    ObjectNode view = require(name, head);
-    String file = UUID.nameUUIDFromBytes(view.toString().getBytes(UTF_8)) + Keys.METADATA;
-    return ApiResponse.json(
-        200, Map.of("metadata-location", context.root() + Keys.unused(file), "metadata", view));
+    ByteBuffer view = require(name, head).bytes();
+    String file = UUID.nameUUIDFromBytes(view.array()) + Keys.METADATA;
+    String start =
+        "{\"metadata-location\":%s,\"metadata\":"
+            .formatted(Json.MAPPER.valueToTree(context.root() + Keys.unused(file)));
+    return new ApiResponse(200, Map.of(), List.of(UTF_8.encode(start), view, UTF_8.encode("}")));
   }
 }

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.iceberg.Snapshot;
@@ -19,9 +21,6 @@ import org.apache.iceberg.Snapshot;
 /** Reads what an engine's commit names. A file that is gone is a conflict, and no damage. */
 public final class EngineManifests {
   private final Context context;
-
-  /** A data file that a snapshot adds or removes. */
-  public record Changed(boolean added, Entry entry) {}
 
   public EngineManifests(Context context) {
     this.context = context;
@@ -31,19 +30,25 @@ public final class EngineManifests {
     return parse(uri, ManifestList::read);
   }
 
-  /** The entries of a data manifest, but for those of the files that only stay. */
-  public CompletableFuture<List<Changed>> changes(Definition table, Manifest manifest) {
+  /**
+   * What {@code keep} makes of the entries of a data manifest, but for those of the files that only
+   * stay. It runs off the loop. An entry takes kilobytes, so it should keep none.
+   */
+  <T> CompletableFuture<List<T>> changes(
+      Definition table,
+      Manifest manifest,
+      BiFunction<EntryFormat.Status, Entry, Optional<T>> keep) {
     return parse(
         manifest.uri(),
         bytes -> {
-          List<Changed> found = new ArrayList<>();
+          List<T> found = new ArrayList<>();
           EntryFormat.readAll(
               bytes,
               manifest,
               table.specWithItsColumns(manifest.specId()),
               (status, entry) -> {
                 if (status != EntryFormat.Status.EXISTING) {
-                  found.add(new Changed(status == EntryFormat.Status.ADDED, entry));
+                  keep.apply(status, entry).ifPresent(found::add);
                 }
               });
           return found;
@@ -66,15 +71,17 @@ public final class EngineManifests {
 
   private CompletableFuture<List<Entry>> findRemoved(
       Definition table, Manifest manifest, Predicate<Entry> test) {
-    return changes(table, manifest)
-        .thenApply(
-            all ->
-                all.stream()
-                    .filter(one -> !one.added())
-                    .map(Changed::entry)
-                    .filter(test)
-                    .limit(1)
-                    .toList());
+    AtomicBoolean found = new AtomicBoolean();
+    return changes(
+        table,
+        manifest,
+        (status, entry) ->
+            Optional.of(entry)
+                .filter(
+                    _ ->
+                        status != EntryFormat.Status.ADDED
+                            && test.test(entry)
+                            && !found.getAndSet(true)));
   }
 
   /** The parser runs off the loop. */

@@ -235,7 +235,6 @@ public final class Overwrite {
   private <T> CompletableFuture<T> read(Manifest manifest, Function<byte[], T> parser) {
     return context
         .heads()
-        .bytes(manifest.uri())
-        .thenCompose(file -> context.loop().background(() -> parser.apply(file)));
+        .parse(manifest.uri(), file -> context.loop().background(() -> parser.apply(file)));
   }
 }

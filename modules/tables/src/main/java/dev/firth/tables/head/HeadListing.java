@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Batched;
 import dev.firth.runtime.Futures;
+import dev.firth.runtime.Gate;
 import dev.firth.store.DamagedException;
+import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.tables.Head;
 import dev.firth.tables.Membership;
@@ -14,6 +16,7 @@ import dev.firth.tables.iceberg.Progress;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +27,21 @@ import java.util.function.Predicate;
 
 /** Lists tables and their offsets. A damaged head fails no list of the others. */
 public final class HeadListing {
+  /** A head this small waits for no other. Only those of views and of many imports are larger. */
+  private static final long SMALL_BYTES = 64 << 10;
+
   private final Storage storage;
   private final Heads heads;
   private final HeadChecks checks;
   private final NameList nameList;
+  private final Gate largeReads;
 
-  HeadListing(Storage storage, Heads heads, HeadChecks checks, NameList nameList) {
+  /** The sizes of the large heads that have been listed. */
+  private final Map<TableName, Long> large = new HashMap<>();
+
+  /** {@code largeReads} bounds the bytes of heads that all of a node's lists are reading. */
+  HeadListing(Storage storage, Heads heads, HeadChecks checks, NameList nameList, Gate largeReads) {
+    this.largeReads = largeReads;
     this.storage = storage;
     this.heads = heads;
     this.checks = checks;
@@ -43,9 +55,21 @@ public final class HeadListing {
 
   /** The names that have a head under a prefix of {@link Keys}, whether or not a table is in it. */
   public CompletableFuture<List<TableName>> names(String prefix) {
-    return storage
-        .list(prefix)
-        .thenApply(listed -> listed.stream().map(head -> Keys.tableOf(head.key())).toList());
+    return storage.list(prefix).thenApply(listed -> listed.stream().map(this::noteSize).toList());
+  }
+
+  private TableName noteSize(Listed head) {
+    TableName name = Keys.tableOf(head.key());
+    if (head.size() > SMALL_BYTES) {
+      large.put(name, head.size());
+    }
+    return name;
+  }
+
+  private CompletableFuture<StoredHead> read(TableName name) {
+    return large.get(name) instanceof Long bytes
+        ? largeReads.run(bytes, () -> heads.read(name))
+        : heads.read(name);
   }
 
   /** The same with the names whose heads are missing. It reads no head. */
@@ -91,9 +115,8 @@ public final class HeadListing {
     StreamTables.Offsets all = new StreamTables.Offsets(new LinkedHashMap<>(), new ArrayList<>());
     Function<TableName, CompletableFuture<Void>> note =
         name ->
-            heads
-                .head(name)
-                .thenApply(head -> offsets(name, head))
+            read(name)
+                .thenApply(stored -> offsets(name, stored.head()))
                 .exceptionallyCompose(
                     error -> {
                       Map<TableRef, List<Long>> last = new LinkedHashMap<>(earlier.byTable());
@@ -139,8 +162,7 @@ public final class HeadListing {
   }
 
   private CompletableFuture<Optional<StoredHead>> storedUnlessDamaged(TableName name) {
-    return heads
-        .read(name)
+    return read(name)
         .thenApply(head -> Optional.of(head))
         .exceptionallyCompose(
             Futures.catching(DamagedException.class, _ -> completedFuture(Optional.empty())));

@@ -1,7 +1,7 @@
 package dev.firth.tables.head;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.tables.Head;
+import dev.firth.tables.ViewJson;
 import dev.firth.wire.TableName;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,7 @@ public final class NextHead {
   long cleared;
   Head.@Nullable Table table;
   Head.@Nullable Dropped dropped;
-  @Nullable ObjectNode view;
+  @Nullable ViewJson view;
   private Head.@Nullable Departure departure;
   private Head.Applied applied;
   final Map<String, UUID> purges;
@@ -37,7 +37,7 @@ public final class NextHead {
     arrivals = new ArrayList<>(last.arrivals());
   }
 
-  public NextHead withView(@Nullable ObjectNode metadata) {
+  public NextHead withView(@Nullable ViewJson metadata) {
     view = metadata;
     return this;
   }
