@@ -12,7 +12,6 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import dev.firth.runtime.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -32,8 +31,8 @@ public final class ViewJson {
   }
 
   /** The bytes themselves, which must not be changed. */
-  public ByteBuffer bytes() {
-    return ByteBuffer.wrap(utf8);
+  public byte[] bytes() {
+    return utf8;
   }
 
   @JsonValue

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.api.ApiResponse;
 import java.io.IOException;
@@ -105,12 +106,10 @@ class LargeManifestsTest extends HistoryFixture {
     stream(1);
     Object main =
         Map.of("type", "assert-ref-snapshot-id", "ref", "main", "snapshot-id", stale.parentId());
-    Object added =
-        Map.of(
-            "action",
-            "add-snapshot",
-            "snapshot",
-            Json.MAPPER.readTree(SnapshotParser.toJson(stale)));
+    // A commit of Iceberg's Java library is not rebased, as that library retries by itself.
+    JsonNode snapshot = Json.MAPPER.readTree(SnapshotParser.toJson(stale));
+    snapshot.withObject("summary").retain("operation");
+    Object added = Map.of("action", "add-snapshot", "snapshot", snapshot);
     Object moved =
         Map.of(
             "action",
@@ -128,7 +127,11 @@ class LargeManifestsTest extends HistoryFixture {
             .call(
                 "POST",
                 "v1/namespaces/fleet/tables/events",
-                Map.of("requirements", List.of(main), "updates", List.of(added, moved)));
+                Map.of(
+                    "requirements",
+                    List.of(Map.of("type", "assert-table-uuid", "uuid", engine.uuid()), main),
+                    "updates",
+                    List.of(added, moved)));
 
     assertThat(answer.status()).as(new String(answer.body(), UTF_8)).isEqualTo(status);
   }

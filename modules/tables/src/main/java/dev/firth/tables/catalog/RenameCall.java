@@ -95,7 +95,7 @@ final class RenameCall {
   private void requireSameSource(Head head) {
     String found =
         ofView
-            ? Json.read(ViewCalls.require(from, head).bytes().array(), JsonNode.class)
+            ? Json.read(ViewCalls.require(from, head).bytes(), JsonNode.class)
                 .path("view-uuid")
                 .asText()
             : requireAtRest(from, head, TableCalls.visible(from, head)).uuid().toString();

@@ -186,7 +186,7 @@ final class ViewCalls {
 
   private static ViewJson toJson(ViewMetadata view) {
     ViewJson json = new ViewJson(ViewMetadataParser.toJson(view));
-    if (json.bytes().remaining() > Bodies.SMALL_BYTES) {
+    if (json.bytes().length > Bodies.SMALL_BYTES) {
       throw new FirthException(
           ErrorCode.TOO_LARGE,
           "A view may take %d bytes with its history and all its schemas. Drop it and create it again"
@@ -197,11 +197,12 @@ final class ViewCalls {
 
   /** A view has no metadata file. Clients open none, but tell versions apart by its location. */
   private ApiResponse respond(TableName name, Head head) {
-    ByteBuffer view = require(name, head).bytes();
-    String file = UUID.nameUUIDFromBytes(view.array()) + Keys.METADATA;
+    byte[] view = require(name, head).bytes();
+    String file = UUID.nameUUIDFromBytes(view) + Keys.METADATA;
     String start =
         "{\"metadata-location\":%s,\"metadata\":"
             .formatted(Json.MAPPER.valueToTree(context.root() + Keys.unused(file)));
-    return new ApiResponse(200, Map.of(), List.of(UTF_8.encode(start), view, UTF_8.encode("}")));
+    return new ApiResponse(
+        200, Map.of(), List.of(UTF_8.encode(start), ByteBuffer.wrap(view), UTF_8.encode("}")));
   }
 }
