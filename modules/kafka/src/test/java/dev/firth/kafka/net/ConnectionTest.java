@@ -113,6 +113,7 @@ class ConnectionTest {
 
     assertThat(answered()).containsExactly(1);
     channel.advanceTimeBy(1, TimeUnit.MINUTES);
+    channel.runScheduledPendingTasks();
     channel.runPendingTasks();
     assertThat(channel.isOpen()).isFalse();
     assertThat(calls).hasSize(1);
