@@ -25,4 +25,4 @@ Judging writes by the sum without readers was considered first. Readers could th
 
 **Cost:** one more reading of the clock for each request or share. It was not measured.
 
-**Test:** `FullHeapTest.smallWritesAndNewClientsAreRefusedWhileAllUsesTogetherFillTheHeap`, which fails without the fix. It too only books the memory. No run on real processes has filled all of these at once, before or after, and the sizes are still estimates.
+**Test:** `FullHeapTest.smallWritesAndNewClientsAreRefusedWhileAllUsesTogetherFillTheHeap`, which fails without the fix. It too only books the memory. The sizes are still estimates. [A later run](../runs/tables-at-the-limits.md#everything-full-at-once) filled most of these at once on a real node.
