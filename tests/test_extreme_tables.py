@@ -77,8 +77,9 @@ def a_list_that_gains_members(draw: random.Random) -> Drawn:
 
 def long_names(draw: random.Random) -> Drawn:
     members = draw.choice([40, 400])
-    columns = {"text": "string", "n" * (NAME_CHARS // (members + 1) - 10): numbers(members)}
-    return Drawn(dict(columns), 30_000, lambda n: {"text": f"{n:01000d}"})
+    name = "n" * (NAME_CHARS // (members + 1) - 10)
+    columns: dict[str, Type] = {"text": "string", name: numbers(members)}
+    return Drawn(columns, 30_000, lambda n: {"text": f"{n:01000d}"})
 
 
 SHAPES = [one_of_many_structs, a_deep_struct, a_list_that_gains_members, long_names]

@@ -10,6 +10,7 @@ import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
+import dev.firth.store.Level;
 import dev.firth.store.Listed;
 import dev.firth.store.MemoryStore;
 import io.netty.buffer.Unpooled;
@@ -97,7 +98,7 @@ final class UpgradeTest {
   void itFencesThoseThatAreSilentAndLeavesNothingThatTheyWouldActOn() {
     LoneNode node = new LoneNode("new", loop, store);
     assertThat(read(oldRecord).path("state").asText()).isNotEqualTo("LIVE");
-    assertThat(formats("roster")).containsExactly(7);
+    assertThat(formats("roster")).containsExactly(Level.ofThisRelease());
     assertThat(formats("catalog/tables/")).containsOnly(6);
 
     loop.advance(15_000);
@@ -105,7 +106,7 @@ final class UpgradeTest {
     loop.advance(15_000);
     assertThat(read(oldRecord).path("format").asInt()).isEqualTo(3);
     assertThat(formats("holdings/")).containsOnly(3);
-    assertThat(formats("buckets/")).contains(7);
+    assertThat(formats("buckets/")).contains(Level.ofThisRelease());
   }
 
   /** The collector of write IDs counts on that, where it cannot read a table's head. */
