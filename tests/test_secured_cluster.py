@@ -162,9 +162,10 @@ def test_a_change_is_logged_before_it_is_made_and_with_its_outcome(secured: Secu
     ]
 
 
-def test_a_loads_token_is_worth_what_the_callers_own_is(secured: Secured) -> None:
+def test_a_loads_token_is_good_for_its_table_alone(secured: Secured) -> None:
     secured.catalog("admin").create_namespace("loads")
-    secured.catalog("admin").create_table("loads.t", SCHEMA)
+    for table in ("loads.t", "loads.t2"):
+        secured.catalog("admin").create_table(table, SCHEMA)
     trust = ssl.create_default_context(cafile=secured.certificate)
     url = f"{secured.cluster.url}/iceberg/v1/namespaces/loads/tables/t"
     change = {"requirements": [], "updates": [{"action": "set-properties", "updates": {"a": "b"}}]}
@@ -185,9 +186,12 @@ def test_a_loads_token_is_worth_what_the_callers_own_is(secured: Secured) -> Non
 
     admin, reader = (secured.token(scope, "--subject", scope) for scope in ("admin", "read"))
     loaded = send(admin, "?snapshots=all")[1]["token"]
-    prefix = loaded.removesuffix(admin)
+    prefix, _, rest = loaded.rpartition("~")
+    prefix += "~"
 
-    assert loaded != prefix != ""
+    assert admin.rpartition(".")[2] not in loaded
+    assert send(admin, "2")[0] == 200
+    assert [send(token, "2")[0] for token in (loaded, rest)] == [403, 403]
     assert send(admin, "?snapshots=all")[1]["token"] != loaded
     assert send(admin, "?snapshots=all", prefer="no-load-token") == (200, {})
     assert send(reader, "?snapshots=all") == (200, {})

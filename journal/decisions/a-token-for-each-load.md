@@ -22,7 +22,7 @@ Beside a steady stream, on a store that took 50 to 200 ms, Spark then ran `TRUNC
 
 | Question | Options | Chosen |
 |---|---|---|
-| What is the token? | A new signed JWT, or a prefix on the caller's own | The prefix. Nodes take it off and verify the rest, so rights, expiry and revocation cannot differ, also for another issuer's tokens. A false prefix gains nothing that an admin lacks. |
+| What is the token? | A new signed JWT, or a prefix on the caller's own | The prefix. Nodes take it off and verify the rest, so rights, expiry and revocation cannot differ, also for another issuer's tokens. A false prefix gains nothing that an admin lacks. Later, what follows the prefix became [a token for that table alone](../bugs/loads-gave-the-callers-token-away.md). |
 | What of a `delete` that would take later files? | Refuse it, or leave those files | Leave them (`Rebase`). On a busy table a refusal would [never end](../bugs/refused-deletes.md). It is still refused if a later file is not a plain arrival, as after a compaction. |
 | Whose deletes? | Everyone's, or Spark's | Spark's. A program may keep one table object for days, and its delete must not silently spare all later rows. |
 | One token for each version, or each load? | | Each load. The library reuses a table's client after a 304, so such loads get no ETag. That costs an admin's Spark the whole metadata with each statement. |

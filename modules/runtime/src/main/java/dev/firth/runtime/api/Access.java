@@ -4,6 +4,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What the sender of a request may do. */
@@ -59,6 +60,15 @@ public interface Access {
   /** Whether the caller may know of a namespace: it has a scope in it, or in one below. */
   default boolean sees(String namespace) {
     return allows(Scope.READ, null);
+  }
+
+  /**
+   * A token that allows what the caller may do on this table and nothing else, and ends when the
+   * one that it sent does. Empty if no token can name just this table. Nodes without tokens give
+   * back what was sent, which a proxy before them may need.
+   */
+  default Optional<String> tokenOnlyFor(TableName table, String sent) {
+    return Optional.of(sent);
   }
 
   default void require(Scope scope, @Nullable TableName table) {

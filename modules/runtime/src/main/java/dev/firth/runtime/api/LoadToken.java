@@ -8,15 +8,16 @@ import java.util.regex.Pattern;
  * Names one load of a table. The catalog gives it to Iceberg's Java library as the table's bearer
  * token, and the library sends it with that table object's scan reports and commits.
  *
- * <p>It is only a prefix on the caller's own token, which is verified without it. So it grants
- * nothing, and expires and is revoked with that token. It needs no signature: a false prefix lets
- * an admin remove rows, which an admin may do anyway.
+ * <p>It is only a prefix on a token for that table, which is verified without it: see {@link
+ * Access#tokenOnlyFor}. So it grants nothing. It needs no signature: a false prefix lets an admin
+ * remove rows, which an admin may do anyway.
  *
  * @param id tells the load from others of the same version
  * @param sequence that of the main branch's tip when it was loaded
  */
 public record LoadToken(String id, long sequence) {
   private static final String PREFIX = "firth-load~";
+  private static final String SCHEME = "Bearer ";
   private static final Pattern BEARER =
       Pattern.compile("((?i:Bearer) +)(?:" + PREFIX + "(\\w{1,32})~(\\d{1,18})~)?(.+)");
 
@@ -28,13 +29,18 @@ public record LoadToken(String id, long sequence) {
         : Optional.empty();
   }
 
-  /** An Authorization header with only the caller's own token. */
+  /** An Authorization header without the name of a load. */
   public static String strip(String authorization) {
     if (!authorization.contains(PREFIX)) {
       return authorization;
     }
     Matcher parts = BEARER.matcher(authorization);
     return parts.matches() ? parts.group(1) + parts.group(4) : authorization;
+  }
+
+  /** A token without the name of a load. */
+  public static String unwrap(String token) {
+    return strip(SCHEME + token).substring(SCHEME.length());
   }
 
   /** The caller's own bearer token, if it has sent one. */
@@ -44,7 +50,7 @@ public record LoadToken(String id, long sequence) {
   }
 
   /** The token that names this load, for the holder of another. */
-  public String wrap(String callersToken) {
-    return PREFIX + id + "~" + sequence + "~" + callersToken;
+  public String wrap(String token) {
+    return PREFIX + id + "~" + sequence + "~" + token;
   }
 }

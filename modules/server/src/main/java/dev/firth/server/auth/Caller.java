@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,16 @@ public record Caller(
   @Override
   public @Nullable String subject() {
     return credential == null ? null : credential.subjectOrId();
+  }
+
+  @Override
+  public Optional<String> tokenOnlyFor(TableName table, String sent) {
+    if (credential == null) {
+      return Optional.of(sent);
+    }
+    return covers(table) && !table.toString().contains("*")
+        ? Optional.of(credential.policy().narrow(this, credential, table))
+        : Optional.empty();
   }
 
   /** Requires the right to read a table's streamed rows from the nodes. */

@@ -8,6 +8,7 @@ import dev.firth.server.auth.AccessRules.Revocation;
 import dev.firth.server.auth.AccessRules.Selector;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -49,13 +50,17 @@ public final class Policy {
     return tokens.verify(bearer, this);
   }
 
+  String narrow(Caller caller, Credential own, TableName table) {
+    return tokens.narrow(caller, own, table);
+  }
+
   RateLimiter rates() {
     return rates;
   }
 
   /** Why a token that was once verified is no longer good, or null if it is. */
   @Nullable String objectionTo(Credential token, @Nullable String key) {
-    if (!tokens.trusts(token.signer())) {
+    if (!tokens.trusts(token.signer()) || !tokens.trusts(token.issuer())) {
       return "The key that signed the token has been removed";
     }
     boolean revoked =

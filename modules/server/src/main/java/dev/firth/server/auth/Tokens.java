@@ -13,8 +13,10 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import dev.firth.runtime.api.Access.Scope;
+import dev.firth.runtime.api.LoadToken;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.TableName;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -42,6 +44,7 @@ public final class Tokens {
   private static final String TABLES = "tables";
   private static final String GROUPS = "consumer_groups";
   private static final String KEY = "key";
+  private static final String ISSUER_KEY = "issuer_key";
   private static final String NODE_SCOPE = "node";
 
   /** A token that names no key is tried against all of them. */
@@ -110,18 +113,51 @@ public final class Tokens {
   /** A token that allows what this caller may do. */
   public String mint(Caller grant, @Nullable String subject, @Nullable String keyId) {
     grant.requireSound();
-    String words = grant.scopes().stream().sorted().map(Tokens::word).collect(joining(" "));
     return sign(
         secretNamed(keyId),
-        new JWTClaimsSet.Builder()
-            .jwtID(UUID.randomUUID().toString())
-            .issueTime(Date.from(Instant.now()))
-            .subject(subject)
-            .claim(SCOPE, words)
-            .claim(TABLES, grant.tables())
-            .claim(GROUPS, grant.groups())
-            .claim(KEY, grant.key()),
+        claimsOf(grant, UUID.randomUUID().toString(), System.currentTimeMillis(), subject),
         Instant.ofEpochMilli(grant.expiresAtMs()));
+  }
+
+  /**
+   * A caller's token, cut down to one table and no consumer groups. It keeps the ID, subject, dates
+   * and key of the caller's own, so that whatever ends that ends it too. Every node with the same
+   * secrets gives the same text. Another issuer's key cannot sign here, so each secret then does,
+   * as in {@link #forNode}.
+   */
+  String narrow(Caller caller, Credential own, TableName table) {
+    long expiresAtMs = caller.expiresAtMs();
+    Caller grant =
+        new Caller(
+            caller.scopes(),
+            List.of(table.toString()),
+            List.of(),
+            caller.key(),
+            false,
+            expiresAtMs,
+            own);
+    JWTClaimsSet.Builder claims = claimsOf(grant, own.id(), own.issuedAtMs(), own.subject());
+    List<TokenKey> signers =
+        secrets().stream().filter(secret -> secret.thumbprint().equals(own.issuer())).toList();
+    if (signers.isEmpty()) {
+      signers = secrets();
+      claims.claim(ISSUER_KEY, own.issuer());
+    }
+    return signers.stream()
+        .map(secret -> sign(secret, claims, Instant.ofEpochMilli(expiresAtMs)))
+        .collect(joining(","));
+  }
+
+  private static JWTClaimsSet.Builder claimsOf(
+      Caller grant, String id, long issuedAtMs, @Nullable String subject) {
+    return new JWTClaimsSet.Builder()
+        .jwtID(id)
+        .issueTime(Date.from(Instant.ofEpochMilli(issuedAtMs)))
+        .subject(subject)
+        .claim(SCOPE, grant.scopes().stream().sorted().map(Tokens::word).collect(joining(" ")))
+        .claim(TABLES, grant.tables())
+        .claim(GROUPS, grant.groups())
+        .claim(KEY, grant.key());
   }
 
   /**
@@ -138,10 +174,10 @@ public final class Tokens {
         .collect(joining(","));
   }
 
-  /** Reads a token without verifying it. */
+  /** Reads a token, which may be a load's, without verifying it. */
   public static Identity identityOf(String token) {
     try {
-      SignedJWT parsed = SignedJWT.parse(token);
+      SignedJWT parsed = SignedJWT.parse(LoadToken.unwrap(token).split(",", 2)[0]);
       Date expiry = parsed.getJWTClaimsSet().getExpirationTime();
       return new Identity(idOf(parsed), expiry == null ? null : expiry.toInstant());
     } catch (ParseException e) {
@@ -194,8 +230,11 @@ public final class Tokens {
     JWTClaimsSet claims = token.getJWTClaimsSet();
     long expiresAtMs = claims.getExpirationTime().getTime();
     long issuedAtMs = claims.getIssueTime() == null ? 0 : claims.getIssueTime().getTime();
+    String issuer =
+        Objects.requireNonNullElse(claims.getStringClaim(ISSUER_KEY), signer.thumbprint());
     Credential credential =
-        new Credential(idOf(token), claims.getSubject(), issuedAtMs, signer.thumbprint(), policy);
+        new Credential(
+            idOf(token), claims.getSubject(), issuedAtMs, signer.thumbprint(), issuer, policy);
     List<String> words =
         List.of(Objects.requireNonNullElse(claims.getStringClaim(SCOPE), "").split(" "));
     if (words.equals(List.of(NODE_SCOPE)) && signer.isSecret()) {

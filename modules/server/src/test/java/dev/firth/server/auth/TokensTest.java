@@ -21,6 +21,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.Access.Scope;
+import dev.firth.runtime.api.LoadToken;
 import dev.firth.server.auth.AccessRules.Kind;
 import dev.firth.server.auth.AccessRules.Revocation;
 import dev.firth.wire.TableName;
@@ -40,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class TokensTest {
   private static final String SECRET = "a secret that is long enough for a test";
+  private static final TableName EVENTS = new TableName("fleet", "events");
   private static final Instant EXPIRY = Instant.parse("2100-01-01T00:00:00Z");
 
   /**
@@ -209,6 +211,60 @@ class TokensTest {
 
     put("rsa.secret", pem);
     assertThatThrownBy(() -> new Tokens(null, folder)).hasMessageContaining("must end in .pem");
+  }
+
+  @Test
+  void aLoadsTokenIsGoodForOneTableAndEndsWithItsSource() {
+    String own = tokens.mint(Set.of(Scope.ADMIN), List.of("*"), null, EXPIRY, "job", null);
+    String narrow = identify(own).tokenOnlyFor(EVENTS, own).orElseThrow();
+    Caller holder = identify(narrow);
+
+    assertThat(holder.allows(Scope.ADMIN, EVENTS)).isTrue();
+    assertThat(
+            List.of(
+                holder.allows(Scope.READ, new TableName("fleet", "other")),
+                holder.allows(Scope.READ, null),
+                holder.allowsGroup("any")))
+        .containsOnly(false);
+    assertThat(holder.expiresAtMs()).isEqualTo(EXPIRY.toEpochMilli());
+    assertThat(holder.tokenOnlyFor(EVENTS, narrow)).contains(narrow);
+    assertThat(holder.tokenOnlyFor(new TableName("fleet", "other"), narrow)).isEmpty();
+    assertThat(identify(own).tokenOnlyFor(new TableName("fleet", "*"), own)).isEmpty();
+
+    revoke(Kind.SUBJECT, "job", null);
+    assertRefused(narrow, "revoked");
+    revoke(Kind.ID, Tokens.identityOf(new LoadToken("load", 1).wrap(narrow)).id(), null);
+    assertRefused(narrow, "revoked");
+    assertRefused(own, "revoked");
+  }
+
+  @Test
+  void aLoadsTokenForAnotherIssuersEndsWithThatIssuersKey() throws Exception {
+    ECKey ec = new ECKeyGenerator(Curve.P_256).generate();
+    put("issuer.json", new JWKSet(ec).toString());
+    put("b.secret", SECRET.toUpperCase(Locale.ROOT));
+    JWTClaimsSet claims =
+        new JWTClaimsSet.Builder()
+            .audience("firth")
+            .claim("scope", "admin")
+            .claim("tables", List.of("*"))
+            .expirationTime(Date.from(EXPIRY))
+            .build();
+    SignedJWT issued = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims);
+    issued.sign(new ECDSASigner(ec));
+    String own = issued.serialize();
+    String narrow = identify(own).tokenOnlyFor(EVENTS, own).orElseThrow();
+
+    Files.delete(folder.resolve("a.secret"));
+    tokens.files().reload();
+    Caller holder = identify(narrow);
+    assertThat(holder.tables()).containsExactly("fleet.events");
+    assertThat(holder.subject()).isEqualTo(identify(own).subject());
+
+    Files.delete(folder.resolve("issuer.json"));
+    tokens.files().reload();
+    assertThat(holder.isValid()).isFalse();
+    assertRefused(narrow, "has been removed");
   }
 
   private static String issue(
