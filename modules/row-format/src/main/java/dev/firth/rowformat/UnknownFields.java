@@ -1,7 +1,7 @@
 package dev.firth.rowformat;
 
+import java.math.BigInteger;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.apache.iceberg.types.Type;
 
 /** Takes the fields of a row that its table has no column for. Each method may throw BadValue. */
@@ -17,14 +17,22 @@ public interface UnknownFields {
      * Gives the type of each part of the value with its path, or of the whole with an empty path.
      * It gives none if the value holds only nulls and empty collections.
      */
-    void describe(BiConsumer<List<String>, Type> parts);
+    void describe(Parts parts);
+  }
+
+  /** Takes the description of a value. */
+  interface Parts {
+    void accept(List<String> path, Type type);
+
+    /** A whole number of JSON. Unless its sender has {@code declared} it so, it may be a double. */
+    void acceptWhole(List<String> path, BigInteger number, boolean declared);
   }
 
   void found(Field struct, String name, Value value);
 
-  /** Whether a whole number of plain JSON is described as a double, if one holds it exactly. */
-  default boolean takesWholeNumbersAsDoubles() {
-    return false;
+  /** As {@link #found}, for a field that was not sent and has a default. It makes no row bad. */
+  default void foundDefault(Field struct, String name, Value value) {
+    found(struct, name, value);
   }
 
   /** A position among the fields that have been found in this row. */

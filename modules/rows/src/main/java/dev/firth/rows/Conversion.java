@@ -42,6 +42,12 @@ public final class Conversion {
   private @Nullable BadValue firstBad;
   private Bytes out = new Bytes(0);
   private int rowCount;
+
+  /** The bad rows, listed or not, and those of them that new columns would not mend. */
+  private int badCount;
+
+  private int unsoundCount;
+
   private int lastRowAt;
   private boolean checksEachRow;
   private boolean together;
@@ -54,7 +60,7 @@ public final class Conversion {
     this.writeId = writeId;
     WriteRules rules = schema.rules();
     rescuedFields = schema.rescuesFields() ? new RescuedFields() : null;
-    newColumns = rules.addsFields() ? new NewColumns(schema.row(), rules) : null;
+    newColumns = rules.addsFields() ? new NewColumns(schema) : null;
   }
 
   /** Some valid rows that hold nothing. */
@@ -68,7 +74,7 @@ public final class Conversion {
 
   /** Checked rows by ascending bucket. Throws {@link BadRows}, another INVALID, or TOO_LARGE. */
   public List<BucketRows> read(Source source) {
-    source.readInto(this);
+    readAll(source);
     if (badRows.isEmpty() || schema.rescuesRows()) {
       try {
         return checked();
@@ -80,11 +86,18 @@ public final class Conversion {
     }
     // Checking the rows together is faster, but stops at the first bad one.
     checksEachRow = true;
-    source.readInto(this);
+    readAll(source);
     if (!badRows.isEmpty() && !schema.rescuesRows()) {
       throw refusal(badRows.size() == 1 ? "" : ". In all, " + badRows.size() + " rows are bad");
     }
     return checked();
+  }
+
+  private void readAll(Source source) {
+    source.readInto(this);
+    if (badCount > MOST_BAD_ROWS) {
+      throw tooManyBadRows();
+    }
   }
 
   private List<BucketRows> checked() {
@@ -123,6 +136,8 @@ public final class Conversion {
   /** Starts over, and returns the bytes that rows are to be encoded into. */
   Bytes begin(int expectedBytes) {
     badRows.clear();
+    badCount = 0;
+    unsoundCount = 0;
     rowCount = 0;
     plain = !checksEachRow && unknownFields() == null;
     if (checksEachRow) {
@@ -142,11 +157,16 @@ public final class Conversion {
     try {
       if (plain) {
         row.encode();
-      } else {
-        encode(row, start);
+      } else if (encode(row, start) instanceof BadValue lacking) {
+        out.truncate(start);
+        addBad(row, lacking);
       }
     } catch (BadValue bad) {
       out.truncate(start);
+      // Rows that only lack columns are read to the last, as all their values choose the types.
+      if (++unsoundCount > MOST_BAD_ROWS) {
+        throw tooManyBadRows();
+      }
       addBad(row, bad);
     } catch (Exception unreadable) {
       out.truncate(start);
@@ -160,12 +180,18 @@ public final class Conversion {
   void removeLast() {
     if (!badRows.isEmpty() && badRows.getLast().row() == rowCount) {
       badRows.removeLast();
+      badCount--;
+      unsoundCount = Math.min(unsoundCount, badCount);
+    }
+    if (newColumns != null) {
+      newColumns.judgeRow(false);
     }
     out.truncate(lastRowAt);
     rowCount--;
   }
 
-  private <E extends Exception> void encode(SentRow<E> row, int start) throws E {
+  /** Returns why the row is bad if that is for want of a column. Throws any other reason. */
+  private <E extends Exception> @Nullable BadValue encode(SentRow<E> row, int start) throws E {
     if (rescuedFields != null) {
       rescuedFields.clear();
     } else if (newColumns != null) {
@@ -173,12 +199,25 @@ public final class Conversion {
     }
     row.encode();
     if (newColumns != null) {
-      newColumns.requireNoneInRow();
+      newColumns.judgeRow(newColumns.areInRow() && isValid(start));
+      if (newColumns.lackingInRow() instanceof BadValue lacking) {
+        return lacking;
+      }
     } else if (rescuedFields != null && rescuedFields.mark() > 0) {
       insertRescued(start, rescuedFields.encode());
     }
     if (checksEachRow) {
       var _ = schema.checkRow(out.view(), start);
+    }
+    return null;
+  }
+
+  private boolean isValid(int rowAt) {
+    try {
+      var _ = schema.checkRow(out.view(), rowAt);
+      return true;
+    } catch (BadValue _) {
+      return false;
     }
   }
 
@@ -193,10 +232,8 @@ public final class Conversion {
   }
 
   private void addBad(SentRow<?> row, BadValue bad) {
-    if (badRows.size() == MOST_BAD_ROWS) {
-      throw refusal(
-          ". More than %d rows are bad, which no table takes in one write"
-              .formatted(MOST_BAD_ROWS));
+    if (++badCount > MOST_BAD_ROWS) {
+      return;
     } else if (badRows.isEmpty()) {
       firstBad = bad;
     }
@@ -221,6 +258,11 @@ public final class Conversion {
   /** A message quotes the sender's text, which may hold half of a surrogate pair. */
   private static String wellFormed(String text) {
     return new String(text.getBytes(UTF_8), UTF_8);
+  }
+
+  private BadRows tooManyBadRows() {
+    return refusal(
+        ". More than %d rows are bad, which no table takes in one write".formatted(MOST_BAD_ROWS));
   }
 
   private BadRows refusal(String count) {

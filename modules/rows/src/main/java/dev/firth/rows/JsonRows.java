@@ -46,25 +46,73 @@ public final class JsonRows {
     return conversion -> new JsonRows(conversion, body, lines).read();
   }
 
-  /** For a body whose sender has not said which it is: lines, if a later one starts an object. */
+  /** For a body whose sender has not said which it is. */
   public static Conversion.Source of(byte[] body) {
-    int at = firstToken(body);
-    boolean lines = false;
-    for (int i = at + 1; i < body.length && body[at] == '{' && !lines; i++) {
-      lines = body[i] == '{' && body[i - 1] == '\n';
-    }
-    return of(body, lines);
+    return of(body, isLines(body));
   }
 
-  /** Whether the body starts as an object or an array does. */
+  /** Whether the body starts as an object or an array does, or has objects on later lines. */
   public static boolean mayBeJson(byte[] body) {
     int at = firstToken(body);
-    return at < body.length && (body[at] == '{' || body[at] == '[');
+    return (at < body.length && (body[at] == '{' || body[at] == '[')) || isLines(body);
+  }
+
+  /**
+   * Any line may be odd, the first too. But a damaged array or indented object is not lines, or its
+   * parts would pass for rows.
+   */
+  private static boolean isLines(byte[] body) {
+    int first = firstToken(body);
+    if (first == body.length) {
+      return false;
+    } else if (body[first] == '{') {
+      int indent = first - Math.max(textStart(body, 0, body.length), lineStart(body, first));
+      int end = lineEnd(body, first);
+      return hasObjectLine(body, first, indent)
+          || (nextToken(body, end) < body.length && JsonRow.isOneValue(body, first, end));
+    }
+    int second = nextToken(body, first + 1);
+    boolean isArrayOfObjects = body[first] == '[' && second < body.length && body[second] == '{';
+    return !isArrayOfObjects
+        && hasObjectLine(body, first, Integer.MAX_VALUE)
+        && !JsonRow.isOneValue(body, first, body.length);
+  }
+
+  /** Whether a line after the one at {@code from} starts an object, and is indented no further. */
+  private static boolean hasObjectLine(byte[] body, int from, int mostIndent) {
+    for (int at = nextToken(body, lineEnd(body, from));
+        at < body.length;
+        at = nextToken(body, lineEnd(body, at))) {
+      if (body[at] == '{' && at - lineStart(body, at) <= mostIndent) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static int firstToken(byte[] body) {
-    int at = textStart(body, 0, body.length);
+    return nextToken(body, textStart(body, 0, body.length));
+  }
+
+  private static int nextToken(byte[] body, int from) {
+    int at = from;
     while (at < body.length && JsonRow.isSpace(body[at])) {
+      at++;
+    }
+    return at;
+  }
+
+  private static int lineStart(byte[] body, int from) {
+    int at = from;
+    while (at > 0 && body[at - 1] != '\n') {
+      at--;
+    }
+    return at;
+  }
+
+  private static int lineEnd(byte[] body, int from) {
+    int at = from;
+    while (at < body.length && body[at] != '\n') {
       at++;
     }
     return at;
@@ -173,10 +221,7 @@ public final class JsonRows {
 
   /** Returns the line's end. */
   private int readLine(int from) {
-    int next = from;
-    while (next < body.length && body[next] != '\n') {
-      next++;
-    }
+    int next = lineEnd(body, from);
     int to = body[next - 1] == '\r' ? next - 1 : next;
     try {
       if (findDamage(from, to) instanceof BadValue why) {

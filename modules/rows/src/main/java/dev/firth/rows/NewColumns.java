@@ -3,16 +3,13 @@ package dev.firth.rows;
 import dev.firth.rowformat.BadValue;
 import dev.firth.rowformat.Field;
 import dev.firth.rowformat.UnknownFields;
+import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,7 +20,10 @@ import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
-/** Works out the columns that a table needs for one write's unknown fields. */
+/**
+ * Works out the columns that a table needs for one write's unknown fields. A row's fields count
+ * only once the row has been found sound, since a torn or bad row may have any shape.
+ */
 final class NewColumns implements UnknownFields {
   private static final int MOST_DEPTH = 16;
   private static final Pattern NAME = Pattern.compile("(?!\\.$)\\P{C}{1,128}");
@@ -31,55 +31,83 @@ final class NewColumns implements UnknownFields {
   /** A whole type, or else the fields of a struct, or a list's {@link #ELEMENT}. */
   private static final class Shape {
     final Map<String, Shape> parts = new LinkedHashMap<>();
-    @Nullable Type type;
+    @Nullable InferredType type;
   }
 
+  /** Where a value is: in which struct of the table, and by which steps from there. */
+  private record Place(Field struct, List<String> steps) {}
+
   private final Map<Integer, Shape> byStruct = new HashMap<>();
-  private final Field row;
+  private final RowSchema table;
   private final String advice;
   private final WriteRules rules;
-
-  /** Every column's path in lower case. Iceberg cannot tell a member a.b from a column a.b. */
-  private final Set<String> paths = new HashSet<>();
-
   private final int wholeRoom;
   private int room;
-  private int roomBeforeRow;
+  private @Nullable ColumnPaths paths;
 
-  /** Takes back what the current row has added. */
-  private final List<Runnable> undo = new ArrayList<>();
-
+  private final Map<Place, InferredType> inRow = new LinkedHashMap<>();
+  private int columnsInRow;
+  private boolean isRowSound;
   private @Nullable BadValue lacking;
 
-  NewColumns(Field row, WriteRules rules) {
-    this.row = row;
-    this.rules = rules;
-    wholeRoom = rules.maxColumns() - row.leaves;
+  NewColumns(RowSchema table) {
+    this.table = table;
+    rules = table.rules();
+    wholeRoom = rules.maxColumns() - table.row().leaves;
     room = wholeRoom;
-    roomBeforeRow = room;
     advice =
         ("Adding it needs a token with the scope 'evolve', at most %d columns in all (%s), a type"
                 + " that a column can have, at most %d levels, and a name"
-                + " of up to 128 characters that is not reserved, and whose path differs from the others by more than case")
+                + " of up to 128 characters that is not reserved or a partition's, and whose path differs from the others by more than case")
             .formatted(rules.maxColumns(), WriteRules.MAX_COLUMNS, MOST_DEPTH);
   }
 
   @Override
-  public boolean takesWholeNumbersAsDoubles() {
-    return rules.addsDoubles();
+  public void found(Field struct, String name, Value value) {
+    value.describe(new Notes(struct, name, true));
   }
 
   @Override
-  public void found(Field struct, String name, Value value) {
-    value.describe(
-        (path, type) -> {
-          if (lacking == null) {
-            lacking = BadValue.unknownColumn(struct, name).advising(advice);
-          }
-          if (roomBeforeRow >= 0 && !isRowTooWide() && path.size() < MOST_DEPTH) {
-            add(struct, Stream.concat(Stream.of(name), path.stream()).toList(), type);
-          }
-        });
+  public void foundDefault(Field struct, String name, Value value) {
+    try {
+      value.describe(new Notes(struct, name, false));
+    } catch (BadValue _) {
+      // No column can have its type, and this row needs none.
+    }
+  }
+
+  /** Notes the parts of one field of the current row. */
+  private final class Notes implements Parts {
+    private final Field struct;
+    private final String name;
+    private final boolean wasSent;
+
+    Notes(Field struct, String name, boolean wasSent) {
+      this.struct = struct;
+      this.name = name;
+      this.wasSent = wasSent;
+    }
+
+    @Override
+    public void accept(List<String> path, Type type) {
+      note(path, InferredType.of(type));
+    }
+
+    @Override
+    public void acceptWhole(List<String> path, BigInteger number, boolean declared) {
+      note(path, InferredType.ofWhole(number, declared));
+    }
+
+    private void note(List<String> path, InferredType type) {
+      if (wasSent && lacking == null) {
+        lacking = BadValue.unknownColumn(struct, name).advising(advice);
+      }
+      if (room >= 0 && columnsInRow <= wholeRoom && path.size() < MOST_DEPTH) {
+        Place place = new Place(struct, Stream.concat(Stream.of(name), path.stream()).toList());
+        columnsInRow += inRow.containsKey(place) ? 0 : columnsOf(type.under(rules));
+        inRow.merge(place, type, InferredType::and);
+      }
+    }
   }
 
   @Override
@@ -95,25 +123,29 @@ final class NewColumns implements UnknownFields {
     lacking = null;
   }
 
-  private boolean isRowTooWide() {
-    return roomBeforeRow - room > wholeRoom;
+  /** Whether the row has fields that might become columns. */
+  boolean areInRow() {
+    return !inRow.isEmpty();
+  }
+
+  /** Says whether the row is sound but for those. The last word before the next row counts. */
+  void judgeRow(boolean sound) {
+    isRowSound = sound;
+  }
+
+  /** A row is bad until its columns exist. It is read to its end first, to find them all. */
+  @Nullable BadValue lackingInRow() {
+    return lacking;
   }
 
   /** A row that passes the limit by itself gets no columns, and leaves the room to the others. */
   private void endRow() {
-    if (!undo.isEmpty() && isRowTooWide()) {
-      undo.forEach(Runnable::run);
-      room = roomBeforeRow;
+    if (isRowSound && columnsInRow <= wholeRoom) {
+      inRow.forEach((place, type) -> add(place.struct, place.steps, type));
     }
-    undo.clear();
-    roomBeforeRow = room;
-  }
-
-  /** A row is bad until its columns exist. It is read to its end first, to find them all. */
-  void requireNoneInRow() {
-    if (lacking != null) {
-      throw lacking;
-    }
+    inRow.clear();
+    columnsInRow = 0;
+    isRowSound = false;
   }
 
   /** Whether there are any, and all are within the limit. One stray write must not use that up. */
@@ -131,17 +163,14 @@ final class NewColumns implements UnknownFields {
         schema.identifierFieldIds());
   }
 
-  /** The first value decides a type, except that a fraction makes whole numbers doubles. */
-  private void add(Field struct, List<String> path, Type type) {
+  private void add(Field struct, List<String> path, InferredType inferred) {
     Shape shape = byStruct.computeIfAbsent(struct.id, _ -> new Shape());
     int known = 0;
     for (; known < path.size() && shape.parts.get(path.get(known)) instanceof Shape part; known++) {
       shape = part;
     }
     if (known == path.size()) {
-      if (shape.type instanceof Types.LongType && type instanceof Types.DoubleType) {
-        shape.type = type;
-      }
+      shape.type = shape.type == null ? null : shape.type.and(inferred);
       return;
     }
     String step = path.get(known);
@@ -150,58 +179,48 @@ final class NewColumns implements UnknownFields {
             ? isFree(step, struct.childNames()) && !rules.reserves(struct, step)
             : shape.type == null && !step.equals(ELEMENT) && !shape.parts.containsKey(ELEMENT);
     List<String> rest = path.subList(known, path.size());
+    Type type = inferred.under(rules);
     if (fits
-        && isFree(step, shape.parts.keySet())
         && rest.stream().allMatch(name -> name.equals(ELEMENT) || isFree(name, Set.of()))
         && canBeColumn(type)
         && claimPaths(struct, path, known, type)) {
-      Shape parent = shape;
-      undo.add(() -> parent.parts.remove(step));
       for (String name : rest) {
         shape = shape.parts.computeIfAbsent(name, _ -> new Shape());
       }
-      shape.type = type;
-      room -= StreamLayout.leaves(List.of(NestedField.optional(0, step, type)));
+      shape.type = inferred;
+      room -= columnsOf(type);
     }
   }
 
-  /**
-   * Takes the paths of the steps from {@code first} on and of the type's parts, if all are free.
-   */
+  /** Takes the paths of the member at step {@code first} and of its parts, if all are free. */
   private boolean claimPaths(Field struct, List<String> steps, int first, Type type) {
-    if (paths.isEmpty()) {
-      addPaths("", row.type, paths);
+    if (paths == null) {
+      paths = new ColumnPaths(table.schema(), table.partitionNames());
     }
-    List<String> wanted = new ArrayList<>();
-    String path = struct.path.toLowerCase(Locale.ROOT);
-    for (int i = 0; i < steps.size(); i++) {
-      path = pathOf(path, steps.get(i).equals(ELEMENT) ? "element" : steps.get(i));
-      if (i >= first) {
-        wanted.add(path);
+    ColumnPaths.Path outer = paths.within(struct.id);
+    for (int i = 0; i < first; i++) {
+      if (!steps.get(i).equals(ELEMENT)) {
+        outer = outer.child(steps.get(i));
+      } else {
+        boolean isList = steps.get(i + 1).equals(ELEMENT);
+        outer = isList ? outer.child("element") : outer.withinItem("element");
       }
     }
-    addPaths(path, type, wanted);
-    if (Set.copyOf(wanted).size() < wanted.size() || wanted.stream().anyMatch(paths::contains)) {
-      return false;
+    Type members = type;
+    for (String step : steps.subList(first, steps.size()).reversed()) {
+      members =
+          step.equals(ELEMENT)
+              ? Types.ListType.ofOptional(0, members)
+              : Types.StructType.of(NestedField.optional(0, step, members));
     }
-    paths.addAll(wanted);
-    undo.add(() -> wanted.forEach(paths::remove));
-    return true;
+    return paths.claim(outer, members);
   }
 
-  private static void addPaths(String outer, Type type, Collection<String> into) {
-    for (NestedField field :
-        type.isNestedType() ? type.asNestedType().fields() : List.<NestedField>of()) {
-      into.add(pathOf(outer, field.name()));
-      addPaths(pathOf(outer, field.name()), field.type(), into);
-    }
+  private static int columnsOf(Type type) {
+    return type.isNestedType() ? StreamLayout.leaves(type.asNestedType().fields()) : 1;
   }
 
-  private static String pathOf(String outer, String name) {
-    return (outer.isEmpty() ? "" : outer + ".") + name.toLowerCase(Locale.ROOT);
-  }
-
-  /** Spark cannot read a table with two names that differ only in case. */
+  /** A name that differs only in case from a column's former one is a misspelling too. */
   private static boolean isFree(String name, Set<String> taken) {
     return NAME.matcher(name).matches() && taken.stream().noneMatch(name::equalsIgnoreCase);
   }
@@ -210,15 +229,10 @@ final class NewColumns implements UnknownFields {
     if (type.isPrimitiveType()) {
       return type.typeId() != Type.TypeID.UNKNOWN;
     }
-    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     List<NestedField> fields = type.asNestedType().fields();
     return !fields.isEmpty()
         && fields.stream()
-            .allMatch(
-                field ->
-                    isFree(field.name(), Set.of())
-                        && names.add(field.name())
-                        && canBeColumn(field.type()));
+            .allMatch(field -> isFree(field.name(), Set.of()) && canBeColumn(field.type()));
   }
 
   private Type widen(int id, Type type, AtomicInteger ids) {
@@ -246,9 +260,9 @@ final class NewColumns implements UnknownFields {
     return Types.StructType.of(fields);
   }
 
-  private static Type typeOf(Shape shape) {
+  private Type typeOf(Shape shape) {
     if (shape.type != null) {
-      return shape.type;
+      return shape.type.under(rules);
     } else if (shape.parts.get(ELEMENT) instanceof Shape element) {
       return Types.ListType.ofOptional(0, typeOf(element));
     }

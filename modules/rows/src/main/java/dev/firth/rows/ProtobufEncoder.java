@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Type.TypeID;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +72,17 @@ final class ProtobufEncoder {
 
   private void struct(Field struct, ProtobufMessage message) {
     StructBuilder builder = parser.begin(struct);
-    walk.forEachField(message, (name, value) -> member(builder, struct, message.type, name, value));
+    walk.forEachField(
+        message,
+        (name, value) -> {
+          if (struct.indexOf(name) >= 0 || !message.lacks(name)) {
+            member(builder, struct, message.type, name, value);
+          } else if (unknown != null) {
+            // The descriptor may be ahead of both the table and the sender.
+            unknown.foundDefault(
+                struct, name, new Unknown(struct.pathOf(name), message.type, name, value));
+          }
+        });
     builder.end();
   }
 
@@ -220,7 +229,7 @@ final class ProtobufEncoder {
     }
 
     @Override
-    public void describe(BiConsumer<List<String>, Type> parts) {
+    public void describe(UnknownFields.Parts parts) {
       if (message == null || !(message.findFieldByName(name) instanceof FieldDescriptor field)) {
         throw undescribed(path);
       }

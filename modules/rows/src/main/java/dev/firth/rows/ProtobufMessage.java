@@ -58,6 +58,12 @@ final class ProtobufMessage {
     return values.keySet();
   }
 
+  /** Whether the descriptor has a field of this name that was not sent. */
+  boolean lacks(String name) {
+    return type.findFieldByName(name) instanceof FieldDescriptor field
+        && !values.containsKey(field);
+  }
+
   /** The field's value, or its default if it was not sent. */
   @Nullable Object get(FieldDescriptor field) {
     Object value = values.get(field);

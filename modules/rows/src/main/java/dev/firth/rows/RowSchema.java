@@ -24,6 +24,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types.NestedField;
@@ -59,6 +61,7 @@ public final class RowSchema {
   private final WriteRules rules;
   private final TimeRules times;
   private final Collection<Schema> history;
+  private final Collection<PartitionSpec> specs;
   private volatile @Nullable Descriptor protobuf;
 
   private RowSchema(
@@ -70,7 +73,9 @@ public final class RowSchema {
       int buckets,
       WriteRules rules,
       Collection<Schema> history,
+      Collection<PartitionSpec> specs,
       boolean outgrown) {
+    this.specs = specs;
     this.rules = rules;
     times = rules.times();
     this.history = history;
@@ -108,6 +113,7 @@ public final class RowSchema {
         layout.buckets(),
         layout.rules(),
         layout.schemas().values(),
+        layout.specs().values(),
         gainedMembers(row, layout.firstStreaming(schemaId)));
   }
 
@@ -139,13 +145,15 @@ public final class RowSchema {
         1,
         WriteRules.STRICT,
         List.of(),
+        List.of(spec),
         false);
   }
 
   /** The same for a schema that has more columns after those of each struct. */
   RowSchema with(Schema wider) {
     Field widerRow = Field.row(writtenColumns(wider), spec, history);
-    return new RowSchema(wider, wider, spec, widerRow, keyIndex, buckets, rules, history, outgrown);
+    return new RowSchema(
+        wider, wider, spec, widerRow, keyIndex, buckets, rules, history, specs, outgrown);
   }
 
   public WriteRules rules() {
@@ -334,6 +342,14 @@ public final class RowSchema {
 
   PartitionSpec spec() {
     return spec;
+  }
+
+  /** The names of the partition fields that the table has had, which Iceberg gives no column. */
+  Set<String> partitionNames() {
+    return specs.stream()
+        .flatMap(one -> one.fields().stream())
+        .map(PartitionField::name)
+        .collect(Collectors.toSet());
   }
 
   Field row() {

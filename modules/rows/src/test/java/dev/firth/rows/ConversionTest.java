@@ -16,6 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -437,6 +438,39 @@ class ConversionTest {
       assertThatThrownBy(() -> new Conversion(STRICT, "").read(JsonRows.of(body)))
           .hasMessageContaining("not valid UTF-8");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"starting", "[INFO] starting", "[1]", "17", "'a'", "{'key':", "}", "{x}"})
+  void anOddLineAnywhereCostsOnlyItselfInABodyOfNoStatedForm(String odd) {
+    for (String indent : List.of("", "  ")) {
+      for (int good = 1; good <= 3; good++) {
+        for (int at = 0; at <= good; at++) {
+          List<String> lines = new ArrayList<>(Collections.nCopies(good, "{'key':'a','seq':1}"));
+          lines.add(at, odd);
+          byte[] body =
+              bytes(lines.stream().map(line -> indent + line + "\r\n").collect(joining()));
+          Conversion stated = new Conversion(RESCUING, "");
+          Conversion guessed = new Conversion(RESCUING, "");
+
+          assertThat(JsonRows.mayBeJson(body)).isTrue();
+          assertThat(BucketRows.joined(guessed.read(JsonRows.of(body))))
+              .isEqualTo(BucketRows.joined(stated.read(JsonRows.of(body, true))));
+          assertThat(guessed.badRows()).map(BadRows.Row::row).containsExactly(at + 1);
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[\n{'key':'a','seq':1},\n{'key':'a','seq':2}\n",
+        "{\n  'key':'a',\n  'stops':[\n    {'key':'b','seq':2}\n  ]\n"
+      })
+  void thePartsOfATornValueAreNoRows(String torn) {
+    assertThatThrownBy(() -> new Conversion(RESCUING, "").read(JsonRows.of(bytes(torn))))
+        .hasMessageContaining("malformed JSON");
   }
 
   /** Each question mark becomes a byte that UTF-8 does not have. */

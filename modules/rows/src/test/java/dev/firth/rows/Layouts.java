@@ -1,7 +1,6 @@
 package dev.firth.rows;
 
 import static org.apache.iceberg.types.Types.NestedField.optional;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.ArrayList;
@@ -62,7 +61,11 @@ final class Layouts {
   /** The schema once it has the columns that a write needs. */
   static RowSchema widened(RowSchema schema, Conversion.Source write) {
     Conversion conversion = new Conversion(schema, "");
-    assertThatThrownBy(() -> conversion.read(write)).isInstanceOf(BadRows.class);
+    try {
+      var _ = conversion.read(write);
+    } catch (BadRows _) {
+      // Its rows are bad until the columns exist.
+    }
     return conversion.hasNewColumns() ? conversion.withNewColumns(1000) : schema;
   }
 

@@ -333,6 +333,29 @@ class ProtobufRowsTest {
         .hasMessageContaining("Row 3000: the body ends");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"refuse", "add"})
+  void aFieldThatWasNotSentNeedsNoColumn(String unknownFields) throws IOException {
+    RowSchema behind = described(Layouts.of(), WriteRules.UNKNOWN_FIELDS, unknownFields);
+
+    assertThat(read(behind, keyAnd(""), false))
+        .map(row -> row.getField("key"))
+        .containsExactly("k");
+    for (String sent : List.of("big: 1", "mode: DRIVE", "scan: 0", "tags {}", "maybe {}")) {
+      byte[] body = message(behind, "key: 'k' " + sent).toByteArray();
+      assertThatThrownBy(() -> read(behind, body, false)).hasMessageContaining("no such column");
+    }
+  }
+
+  @Test
+  void aDefaultStillGetsItsColumnWhereItCan() throws IOException {
+    RowSchema adding = described(Layouts.of(), WriteRules.UNKNOWN_FIELDS, "add");
+
+    RowSchema wider = Layouts.widened(adding, ProtobufRows.of(keyAnd(""), false));
+
+    assertThat(read(wider, keyAnd(""), false).getFirst().getField("ratio")).isEqualTo(0f);
+  }
+
   private static RowSchema described(RowSchema columns, String property, String value)
       throws IOException {
     return described(columns, "Row", property, value);

@@ -1,7 +1,9 @@
 package dev.firth.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.client.FirthClient;
 import dev.firth.runtime.HeapBudget;
 import dev.firth.runtime.MemoryUse;
@@ -49,6 +51,44 @@ class AddedColumnsTest {
       assertThat(cluster.sendAsNode("GET", "/api/tables/a.t", "").text().contains("lidar"))
           .as("has the column")
           .isEqualTo(written);
+    }
+  }
+
+  @Test
+  void aNameThatTheCatalogRefusesCostsOnlyItsOwnRow() throws Exception {
+    try (TestCluster cluster = new TestCluster(1, null);
+        FirthClient client = cluster.client(0, null)) {
+      String columns = "robot string, s struct<x long>, l list<struct<y long>>";
+      client.catalog().createTable("a.t", columns, "robot", 1);
+      cluster.set("a", "t", Map.of("firth.unknown-fields", "add", "firth.bad-rows", "rescue"));
+      cluster.changeSchema(
+          "a", "t", schema -> ((ObjectNode) schema.at("/fields/1")).put("name", "renamed"));
+      cluster.changeSchema("a", "t", schema -> schema.withArrayProperty("fields").remove(2));
+
+      int n = 0;
+      for (String odd : List.of("s.x", "l.element.y", "Renamed.X")) {
+        String sound = "{'robot':'r','new%1$d':[{'a':1}],'renamed':{'m%1$d':2}}\n".formatted(++n);
+        String body = sound + "{'robot':'r','%s':1}\n".formatted(odd) + sound;
+
+        var answer = cluster.write(0, "a.t", "r:" + n, body.replace('\'', '"')).json();
+
+        assertThat(answer.path("bad_rows").findValuesAsText("column")).containsExactly(odd);
+      }
+    }
+  }
+
+  @Test
+  void theCatalogRefusesNamesThatDifferOnlyInCase() throws Exception {
+    try (TestCluster cluster = new TestCluster(1, null);
+        FirthClient client = cluster.client(0, null)) {
+      String columns = "robot string, l list<struct<y long>>, m map<string, struct<z long>>";
+      client.catalog().createTable("a.t", columns, "robot", 1);
+
+      for (String name : List.of("Robot", "L.y", "l.Element.y", "m.Z")) {
+        assertThatThrownBy(() -> cluster.addColumn("a", "t", name))
+            .hasMessageContaining("cannot tell the column '%s'", name);
+      }
+      cluster.addColumn("a", "t", "l.y");
     }
   }
 

@@ -20,7 +20,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.apache.arrow.flatbuf.Date;
 import org.apache.arrow.flatbuf.DateUnit;
@@ -71,7 +70,7 @@ final class JsonBinder {
         }
 
         @Override
-        public void describe(BiConsumer<List<String>, org.apache.iceberg.types.Type> parts) {
+        public void describe(UnknownFields.Parts parts) {
           if (type != null) {
             parts.accept(List.of(), type);
           }

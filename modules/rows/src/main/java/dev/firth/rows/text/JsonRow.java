@@ -23,8 +23,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -242,6 +240,15 @@ public final class JsonRow implements SentRow<IOException> {
     return at >= end || !(text[at] == ',' || text[at] == '}' || isSpace(text[at]));
   }
 
+  /** Whether a range of text is one well-formed value. */
+  public static boolean isOneValue(byte[] text, int from, int to) {
+    try (JsonParser json = UTF8_JSON.createParser(text, from, to - from)) {
+      return json.nextToken() != null && json.skipChildren().nextToken() == null;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   public static boolean isSpace(byte next) {
     return next == ' ' || next == '\n' || next == '\r' || next == '\t';
   }
@@ -292,7 +299,7 @@ public final class JsonRow implements SentRow<IOException> {
     }
 
     @Override
-    public void describe(BiConsumer<List<String>, Type> parts) {
+    public void describe(UnknownFields.Parts parts) {
       unchecked(
           () -> {
             try (JsonParser value = UTF8_JSON.createParser(text, from, to - from)) {
@@ -303,7 +310,7 @@ public final class JsonRow implements SentRow<IOException> {
     }
   }
 
-  private void infer(JsonParser value, List<String> path, BiConsumer<List<String>, Type> parts)
+  private void infer(JsonParser value, List<String> path, UnknownFields.Parts parts)
       throws IOException {
     switch (value.currentToken()) {
       case VALUE_STRING ->
@@ -312,12 +319,7 @@ public final class JsonRow implements SentRow<IOException> {
               typed ? TypedValues.columnFor(TypedValues.Value.at(value)) : Types.StringType.get());
       case VALUE_TRUE, VALUE_FALSE -> parts.accept(path, Types.BooleanType.get());
       case VALUE_NUMBER_FLOAT -> parts.accept(path, Types.DoubleType.get());
-      case VALUE_NUMBER_INT ->
-          parts.accept(
-              path,
-              value.getNumberType() == JsonParser.NumberType.BIG_INTEGER
-                  ? Types.DecimalType.of(38, 0)
-                  : wholeType(value.getLongValue()));
+      case VALUE_NUMBER_INT -> parts.acceptWhole(path, value.getBigIntegerValue(), typed);
       case START_ARRAY, START_OBJECT -> {
         while (!value.nextToken().isStructEnd()) {
           String step = UnknownFields.ELEMENT;
@@ -333,14 +335,6 @@ public final class JsonRow implements SentRow<IOException> {
       }
       default -> {}
     }
-  }
-
-  private Type wholeType(long number) {
-    return !typed
-            && requireNonNull(unknown).takesWholeNumbersAsDoubles()
-            && Math.abs((double) number) < 0x1p53
-        ? Types.DoubleType.get()
-        : Types.LongType.get();
   }
 
   private interface Reading {

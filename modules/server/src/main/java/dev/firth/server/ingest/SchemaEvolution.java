@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class SchemaEvolution {
   private static final Logger LOG = LoggerFactory.getLogger(SchemaEvolution.class);
 
-  /** A row's later fields may show only once its earlier ones have columns. */
+  /** The first round finds the columns, and the next tries the write with them. */
   private static final int MOST_ROUNDS = 4;
 
   private final Intake intake;
@@ -144,22 +144,47 @@ public final class SchemaEvolution {
             .thenCompose(
                 loaded ->
                     loaded.status() != 200
-                        ? completedFuture(loaded)
-                        : loop.compute(() -> commitOf(target, wider, loaded))
-                            .thenCompose(body -> commit(table, body, added(target, wider), caller)))
-            .thenApply(answer -> isChanged(target, wider, answer));
+                        ? completedFuture(isChanged(target, wider, loaded))
+                        : loop.compute(() -> Json.read(loaded.body(), JsonNode.class))
+                            .thenCompose(
+                                body -> commitMost(target, wider, body.path("metadata"), caller)));
     commits.put(table, commit);
     return commit.whenComplete((_, _) -> commits.remove(table));
   }
 
-  private CompletableFuture<ApiResponse> commit(
-      TableRef table, byte[] body, List<String> added, Caller caller) {
-    return AuditLog.around(
-        caller,
-        audit -> {
-          audit.changing("add columns", table.name().toString(), added);
-          return call("POST", table, body);
-        });
+  /**
+   * Only the catalog knows whether a name that the table once had may come back. If it refuses, and
+   * rows with such fields can be rescued, the other rows still get their columns.
+   */
+  private CompletableFuture<Boolean> commitMost(
+      Target target, Schema wider, JsonNode metadata, Caller caller) {
+    return commit(target, wider, metadata, caller)
+        .thenCompose(
+            changed ->
+                changed || !target.schema().rules().rescuesRows()
+                    ? completedFuture(changed)
+                    : loop.compute(
+                            () -> FormerNames.without(target.schema().schema(), wider, metadata))
+                        .thenCompose(
+                            fewer ->
+                                fewer.sameSchema(wider) || added(target, fewer).isEmpty()
+                                    ? completedFuture(false)
+                                    : commit(target, fewer, metadata, caller)));
+  }
+
+  private CompletableFuture<Boolean> commit(
+      Target target, Schema wider, JsonNode metadata, Caller caller) {
+    TableRef table = target.table().ref();
+    return loop.compute(() -> commitOf(target, wider, metadata))
+        .thenCompose(
+            body ->
+                AuditLog.around(
+                    caller,
+                    audit -> {
+                      audit.changing("add columns", table.name().toString(), added(target, wider));
+                      return call("POST", table, body);
+                    }))
+        .thenApply(answer -> isChanged(target, wider, answer));
   }
 
   private static List<String> added(Target target, Schema wider) {
@@ -181,9 +206,9 @@ public final class SchemaEvolution {
     return true;
   }
 
-  private static byte[] commitOf(Target target, Schema wider, ApiResponse loaded) {
+  private static byte[] commitOf(Target target, Schema wider, JsonNode metadata) {
     // The table may have given out IDs that none of its schemas shows.
-    int lastId = Json.read(loaded.body(), JsonNode.class).at("/metadata/last-column-id").asInt();
+    int lastId = metadata.path("last-column-id").asInt();
     int known = highestId(target);
     Schema schema =
         new Schema(

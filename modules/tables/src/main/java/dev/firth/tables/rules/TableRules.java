@@ -2,6 +2,7 @@ package dev.firth.tables.rules;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.firth.rows.ColumnPaths;
 import dev.firth.rows.StreamLayout;
 import dev.firth.tables.iceberg.Keys;
 import dev.firth.tables.manifest.EntryFormat;
@@ -110,6 +111,7 @@ public final class TableRules {
     PortablePartitions.check(before, after);
     checkFieldIds(before, after);
     checkNewColumns(before, after.schema());
+    ColumnPaths.check(before == null ? null : before.schema(), after.schema());
     if (before == null
         || !Objects.equals(
             before.properties().get(StreamRules.MIN_OWNERS_PROPERTY),
