@@ -21,7 +21,7 @@ public final class Expiry {
   public static final String RECENT_PROPERTY = "firth.recent-snapshots";
   private static final int DEFAULT_RECENT = 200;
 
-  private static final String PER_CONSUMER_PROPERTY = "firth.consumer-snapshots";
+  static final String PER_CONSUMER_PROPERTY = "firth.consumer-snapshots";
   private static final int DEFAULT_PER_CONSUMER = 32;
   private static final int MAX_PER_CONSUMER = 1_000;
 

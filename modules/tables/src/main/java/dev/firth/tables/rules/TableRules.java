@@ -10,6 +10,7 @@ import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -118,6 +119,7 @@ public final class TableRules {
             after.properties().get(StreamRules.MIN_OWNERS_PROPERTY))) {
       StreamRules.checkMinOwners(after.properties());
     }
+    Settings.checkNames(before == null ? Map.of() : before.properties(), after.properties());
     Expiry.check(after.properties());
     TableMetadata admitted = judge(() -> NameMappings.update(withStreams(name, before, after)));
     // Retention may name a column that has only now been added, such as a Kafka record's time.
