@@ -1,7 +1,7 @@
 """A table's columns change again before a write that the last change turned back has returned."""
 
 import pytest
-from pyiceberg.types import LongType
+from pyiceberg.types import LongType, MapType, StringType
 
 import firth
 from dev_cluster import DevCluster
@@ -55,8 +55,9 @@ def test_dicts_that_still_fit_do_not_overtake_those_that_are_turned_back(
 
     with firth.Client(cluster.url) as client, client.writer(table) as writer:
         writer.write({"robot": "r1", "n": 0}).result()
-        cluster.catalog().load_table(table).update_schema().add_column("km", LongType()).commit()
-        writer.write({"robot": "r1", "n": 1, "km": 5})
+        by_road = MapType(1, StringType(), 2, LongType())
+        cluster.catalog().load_table(table).update_schema().add_column("km", by_road).commit()
+        writer.write({"robot": "r1", "n": 1, "km": {"A1": 5}})
         for n in range(2, 10):
             writer.write({"robot": "r1", "n": n})
 

@@ -25,6 +25,8 @@ _TURN_S = 0.005
 # A stream that has been idle for this long is closed, so that a robot with hundreds of tables has
 # connections only for those that it writes to regularly. The Java client forgets as quickly.
 _IDLE_S = 120.0
+# How often a writer whose dicts do not fit looks whether the table has got columns for them.
+_RELOAD_S = 5.0
 
 # What a stream has delivered, and when.
 _Answer = tuple[Stream, Any, float]
@@ -66,6 +68,7 @@ class Pipeline:
         self._heard_at = 0.0
         self._open_at = 0.0
         self._reloaded_at = 0.0
+        self._learnt_at = -math.inf
         self._silences: Counter[str] = Counter()
         self._url: str | None = None
         self._watched_at = 0.0
@@ -297,6 +300,15 @@ class Pipeline:
         write = self._sent.popleft()
         went_back = None if write.compare_only or not parts else self._restores.check(write, parts)
         write.end(went_back or Receipt(write.id, parts, bad_rows))
+        if write.dicts and write.batch.is_typed_json:
+            self._learn_new_columns()
+
+    def _learn_new_columns(self) -> None:
+        """JSON is taken whatever columns it has added, but Arrow costs less."""
+        if time.monotonic() - self._learnt_at > _RELOAD_S:
+            with contextlib.suppress(FirthError):
+                self._table.reload_once()
+            self._learnt_at = time.monotonic()
 
     def _watch(self) -> None:
         now = time.monotonic()

@@ -23,6 +23,9 @@ Rows: TypeAlias = ArrowStream | Mapping[str, Any] | Iterable[Mapping[str, Any]]
 
 _Cleaner: TypeAlias = Callable[[Any], Any]
 
+# So few nulls cost less than the new schema that a stream needs for other columns.
+_CHEAP_NULLS = 4096
+
 
 class _MisfitError(Exception):
     def __init__(self, problem: str, path: str = "") -> None:
@@ -115,15 +118,23 @@ class DictConverter:
         self._names = frozenset(schema.names)
 
     def convert(self, rows: list[Any]) -> pa.Table:
-        columns = self._by_column(rows) or self._by_row(rows)
-        return pa.Table.from_arrays(columns, schema=self.schema)
+        """Its result may lack optional columns that no row names."""
+        return self._by_column(rows) or pa.Table.from_arrays(self._by_row(rows), schema=self.schema)
 
-    def _by_column(self, rows: list[Any]) -> list[pa.Array] | None:
+    def _by_column(self, rows: list[Any]) -> pa.Table | None:
         """The fast way. It leaves other mappings, former names and the wording of refusals."""
-        if set(map(type, rows)) != {dict} or not self._names.issuperset(chain.from_iterable(rows)):
+        if set(map(type, rows)) != {dict}:
             return None
+        named = set(chain.from_iterable(rows))
+        if not named <= self._names:
+            return None
+        columns, schema = self._columns, self.schema
+        if named and len(rows) * (len(columns) - len(named)) > _CHEAP_NULLS:
+            columns = [column for column in columns if column.name in named or column.is_required]
+            schema = pa.schema([schema.field(column.name) for column in columns])
         try:
-            return [column.to_arrow(column.take_from(rows)) for column in self._columns]
+            arrays = [column.to_arrow(column.take_from(rows)) for column in columns]
+            return pa.Table.from_arrays(arrays, schema=schema)
         except (_MisfitError, FirthError):
             return None
 
@@ -141,6 +152,7 @@ class DictConverter:
 class _Column:
     def __init__(self, field: pa.Field) -> None:
         self.name = field.name
+        self.is_required = not field.nullable
         self._type = field.type
         self._built_as = _without_uuids(field).type
         self._fit = fit_as_they_are(field)

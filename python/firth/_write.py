@@ -32,10 +32,20 @@ def as_one_batch(table: pa.Table) -> pa.RecordBatch:
 
 
 def _as_typed_json(rows: list[Any], converter: DictConverter) -> Batch:
-    """For dicts that do not fit, which the node may add columns for or rescue."""
+    """For dicts that do not fit, which the node may add columns for or rescue, or sparse ones."""
     lines = as_lines(rows, converter.schema)
     require_small(len(lines), _WRITE_BYTES)
     return Batch.of_typed_json(lines)
+
+
+def _as_batch(
+    converted: pa.Table, rows: list[Any], converter: DictConverter, table: Table
+) -> Batch:
+    """A null takes as much room in Arrow as a value does, and none in JSON."""
+    try:
+        return table.batches.copy(as_one_batch(converted))
+    except FirthError:
+        return _as_typed_json(rows, converter)
 
 
 def _used_columns(rows: pa.Table) -> pa.Table:
@@ -57,7 +67,7 @@ def _convert(
         converter = table.converter
         return _as_typed_json(rows, converter), converter, KeptDicts(rows)
     kept = KeptDicts(rows, converted if len(rows) > _QUICKLY_PICKLED_ROWS else None)
-    return table.batches.copy(as_one_batch(converted)), converter, kept
+    return _as_batch(converted, rows, converter, table), converter, kept
 
 
 @dataclass(slots=True, eq=False)
@@ -136,7 +146,7 @@ class Write:
 
     def _converted(self, rows: list[Any], converter: DictConverter, table: Table) -> Batch:
         try:
-            return table.batches.copy(as_one_batch(_used_columns(converter.convert(rows))))
+            return _as_batch(_used_columns(converter.convert(rows)), rows, converter, table)
         except FirthError:
             # A table that has become strict may have rescued an earlier try.
             if not (table.takes_misfits or self.batch.is_typed_json):

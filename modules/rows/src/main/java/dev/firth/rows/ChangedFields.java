@@ -36,6 +36,7 @@ public final class ChangedFields {
   private final Set<Integer> changed = new HashSet<>();
   private final Set<String> unchangedColumns;
   private final ValueSearch search;
+  private final boolean hasNewMap;
 
   public ChangedFields(StreamLayout layout, int earlierId) {
     Schema earlier = requireNonNull(layout.schemas().get(earlierId));
@@ -67,12 +68,25 @@ public final class ChangedFields {
             .filter(column -> within(ROW, column).map(Bearer::fieldId).noneMatch(changed::contains))
             .map(NestedField::name)
             .collect(toSet());
+    hasNewMap =
+        now.stream()
+            .filter(bearer -> !then.contains(bearer))
+            .flatMap(bearer -> within(ROW, layout.schema().findField(bearer.fieldId())))
+            .anyMatch(bearer -> layout.schema().findType(bearer.fieldId()).isMapType());
     search = new ValueSearch(layout.row(earlierId), changed);
   }
 
   /** Whether none is in this top-level column, as the earlier schema names it. */
   public boolean areOutside(String column) {
     return unchangedColumns.contains(column);
+  }
+
+  /**
+   * Whether a client would spell any row's typed JSON as it did then. A schema tells it only which
+   * lists of pairs are maps, so other new columns change nothing.
+   */
+  public boolean keepTypedJson() {
+    return changed.isEmpty() && !hasNewMap;
   }
 
   /** Whether none has a value in these checked rows of the earlier schema. */

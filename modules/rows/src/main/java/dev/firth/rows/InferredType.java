@@ -14,6 +14,8 @@ sealed interface InferredType {
   record Declared(Type type) implements InferredType {}
 
   /**
+   * Doubles and whole numbers.
+   *
    * @param hasFraction one of them is a double
    * @param needsDigits one of them is whole, and a double would change it
    * @param staysWhole one of them is an integer by its sender's word, or from 2^53 on

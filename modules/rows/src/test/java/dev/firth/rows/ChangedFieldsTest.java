@@ -79,6 +79,23 @@ class ChangedFieldsTest {
   }
 
   @Test
+  void typedJsonOutlivesNewColumnsUnlessTheyBringAMapOrItsName() {
+    var map = Types.MapType.ofOptional(4, 5, Types.StringType.get(), Types.LongType.get());
+    NestedField tags = optional(3, "tags", map);
+    NestedField around = optional(6, "s", Types.StructType.of(tags));
+    NestedField renamed = optional(6, "t", around.type());
+
+    assertThat(keepsTypedJson(List.of(A, tags), List.of(A, tags, B))).isTrue();
+    assertThat(keepsTypedJson(List.of(A), List.of(A, around))).isFalse();
+    assertThat(keepsTypedJson(List.of(around), List.of(renamed))).isFalse();
+    assertThat(keepsTypedJson(List.of(A, B), List.of(A))).isFalse();
+  }
+
+  private static boolean keepsTypedJson(List<NestedField> then, List<NestedField> now) {
+    return new ChangedFields(layout(List.of(then, now), 1), 0).keepTypedJson();
+  }
+
+  @Test
   void rowsThatMayLackARequiredColumnAreRefusedOutright() {
     for (var later : List.of(List.of(A.asRequired()), List.of(A, B.asRequired()))) {
       StreamLayout layout = layout(List.of(List.of(A), later), 1);

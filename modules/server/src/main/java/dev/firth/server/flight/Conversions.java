@@ -196,16 +196,15 @@ final class Conversions {
     return madeFor != 0 && madeFor < target().revision();
   }
 
-  /** Typed JSON has fields that were no columns, and how it spells them depends on their types. */
   private boolean meansTheSame(Data data) {
     Compiled table = target().compiled();
     return !isFinal
         && !compareOnly
-        && !data.isTypedJson()
         && table
             .schemaWith(checksum)
             .map(table::changedSince)
-            .filter(reader::hasNoneOf)
+            .filter(
+                changed -> data.isTypedJson() ? changed.keepTypedJson() : reader.hasNoneOf(changed))
             .isPresent();
   }
 
