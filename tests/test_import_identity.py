@@ -86,6 +86,16 @@ def test_nights_of_files_in_every_form(
     assert sorted(cluster.read(table, len(expected))["n"].to_pylist()) == sorted(expected)
 
 
+def test_a_first_import_stops_at_copies_among_its_own_files(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    (tmp_path / "a.csv").write_bytes(text(range(3)))
+    change("gzip", tmp_path / "a.csv", range(3), tmp_path / "b.csv.gz")
+    assert "--allow-copies" in cluster.firth("import", table, str(tmp_path), check=False).stderr
+    cluster.firth("import", table, str(tmp_path), "--allow-copies")
+    assert cluster.read(table, 6).num_rows == 6
+
+
 @pytest.mark.parametrize("link", [os.link, os.symlink])
 def test_a_link_under_other_folder_values_is_never_left_out_in_silence(
     cluster: DevCluster, table: str, tmp_path: Path, link: Callable[[Path, Path], None]

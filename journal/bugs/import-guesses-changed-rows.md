@@ -32,6 +32,8 @@ It stopped every run of a job that may add columns. Reading all JSON while plann
 
 `JsonDialect`, `FileWrites`, `Imports` and `ImportRules` branched on messages. A missing column is now a flag of `BadValue`. The others ask what the table's state is after a refusal, which also works beside nodes of 0.6.0, as a new error code would not. `TextFile` still picks its advice by words, and `Spelling.asksForOption` compares with its own constants.
 
-**Cost.** CSV with quotes and no `""` is scanned once more. In a pipe that rescues rows, a torn JSON line waits for the next line.
+**Cost.** CSV with quotes and no `""` is scanned once more. For 4 million rows with two quoted cells each, the command's CPU went from 4.2 s to 6.4 s when every byte was followed, and to 5.4 s with jumps from quote to quote. That is one or two runs each, on a busy machine. In a pipe that rescues rows, a torn JSON line waits for the next line.
+
+**Size.** These fixes and the two beside them were meant to shrink the module. They grew it by about 590 lines: the drop went, but the places of empty fields, the proof of a quoting and the reading of wrapped rows are new.
 
 **Tests:** `NoGuessChangesRowsTest`, `SparkCsvTest`, `InferenceTest.refusals` and `test_a_key_beyond_the_sample_gets_its_column`.

@@ -59,12 +59,14 @@ record NewFiles(FirthClient client, Readers readers, Job job) {
   }
 
   /** For a job that loads all of its files or none. */
-  List<InputFile> all(List<InputFile> files) throws IOException {
+  List<InputFile> all(List<InputFile> files, boolean tableExists) throws IOException {
     List<Fingerprint> prints = Fingerprint.of(files, readers);
-    if (job.load().mode() == Load.Mode.PLAIN) {
+    if (job.load().mode() == Load.Mode.PLAIN && tableExists) {
       LoadedInputs had = new LoadedInputs(client, job.table(), files);
       had.requireAllNew();
       requireNoRepeats(prints, had);
+    } else if (job.load().mode() == Load.Mode.PLAIN && !job.load().allowCopies()) {
+      new Repeats(job.table(), readers, _ -> Set.of(), "--allow-copies").requireNone(prints);
     }
     return prints.stream().map(one -> one.knownBy(one.moved(false))).toList();
   }

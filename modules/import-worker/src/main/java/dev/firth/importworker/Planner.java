@@ -271,7 +271,7 @@ public final class Planner {
     List<InputFile> files =
         job.load().mode() == Load.Mode.NEW_FILES
             ? found
-            : new NewFiles(client, plainReaders(job), job).all(found);
+            : new NewFiles(client, plainReaders(job), job).all(found, table.isPresent());
     int count = requireNonNullElse(job.parts(), Parts.suggested(files));
     if (count < 1 || count > Parts.MAX_PARTS) {
       throw new IllegalArgumentException("--parts must be from 1 to " + Parts.MAX_PARTS);

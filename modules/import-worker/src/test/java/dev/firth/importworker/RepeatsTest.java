@@ -109,6 +109,14 @@ class RepeatsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "The old alias has the old folder", withExceptions = AssertionError.class)
+  void aCopyOfWhatAnEarlierReleaseLoadedUnderAnIgnoredFolderIsFound() throws IOException {
+    load(print("run=1", log("", 3), ReadOptions.NONE));
+    ReadOptions ignoring = ReadOptions.NONE.with("ignore_folder_columns", true);
+    assertThat(stops(print("run=2", log("", 3), ignoring))).isTrue();
+  }
+
+  @Test
   void aFileWithoutRowsLeavesNothing() throws IOException {
     assertThat(print("n,v\n").knownBy(List.of()).sharedAliases()).isEmpty();
   }

@@ -75,6 +75,13 @@ class SparkCsvTest {
     }
   }
 
+  @Test
+  void aPipeIsJudgedByItsStart() throws IOException {
+    String text = standard(List.of("\\\\host\\share, old"));
+    assertThat(sample("", text, ReadOptions.NONE).piped(COLUMNS))
+        .isEqualTo(sample("", text, ReadOptions.NONE.with("quoting", "CSV")).rows(COLUMNS));
+  }
+
   private static String spark(List<String> notes) {
     return csv(notes, note -> note.replace("\\", "\\\\").replace("\"", "\\\""));
   }

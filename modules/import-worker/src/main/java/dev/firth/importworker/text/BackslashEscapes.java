@@ -50,6 +50,17 @@ final class BackslashEscapes extends BlockStream {
       return state == State.QUOTED || state == State.AFTER_BACKSLASH;
     }
 
+    /** For a text without backslashes. Within a cell it skips to just before the next quote. */
+    void takeQuickly(String text) {
+      for (int at = 0; at < text.length(); at++) {
+        take((byte) text.charAt(at));
+        if (state == State.QUOTED || (state == State.BARE && !syntax.padded())) {
+          int quote = text.indexOf('"', at + 1);
+          at = Math.max(at, (quote < 0 ? text.length() : quote) - 2);
+        }
+      }
+    }
+
     void take(byte b) {
       if (state == State.QUOTED) {
         state = b == '"' ? State.AFTER_QUOTE : b == '\\' && escapes ? State.AFTER_BACKSLASH : state;
@@ -113,12 +124,9 @@ final class BackslashEscapes extends BlockStream {
     return spark.broken ? Quoting.CSV : standard.broken ? Quoting.BACKSLASH : null;
   }
 
-  /** Whether a text's head parses only with escapes. */
-  static boolean areIn(TextHead head, CsvSyntax syntax) {
+  static @Nullable Quoting judge(String text, CsvSyntax syntax, boolean whole) {
     try {
-      return head.sample().contains("\\\"")
-          && head.isBytewise()
-          && judge(bytes(head.sample()), syntax, head.whole()) == Quoting.BACKSLASH;
+      return judge(bytes(text), syntax, whole);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -145,12 +153,15 @@ final class BackslashEscapes extends BlockStream {
   protected ByteBuffer next(ByteBuffer last) throws IOException {
     end = 0;
     for (int count; end == 0 && (count = source.read(in)) >= 0; ) {
-      // Without quotes, only the last cell's start matters. A string's search is the fastest.
-      boolean plain = !quotes.isOpen() && new String(in, 0, count, ISO_8859_1).indexOf('"') < 0;
-
-      end = quoting == Quoting.CSV ? count : plain ? Math.max(0, count - 64) : 0;
+      String text = new String(in, 0, count, ISO_8859_1);
+      if (quoting == null && quotes.state != State.AFTER_BACKSLASH && text.indexOf('\\') < 0) {
+        quotes.takeQuickly(text);
+        quoting = quotes.broken ? Quoting.CSV : null;
+        end = count;
+      } else if (quoting == Quoting.CSV) {
+        end = count;
+      }
       System.arraycopy(in, 0, out, 0, end);
-      quotes.state = end > 0 ? State.BARE : quotes.state;
       for (int i = end; i < count; i++) {
         take(in[i]);
       }

@@ -286,7 +286,9 @@ final class CsvDialect implements Dialect {
     BackslashEscapes.Judge judge =
         () -> {
           try (InputStream all = body.openWhole()) {
-            return BackslashEscapes.judge(all, syntax, true);
+            return all == null
+                ? BackslashEscapes.judge(head.sample(), syntax, false)
+                : BackslashEscapes.judge(all, syntax, true);
           }
         };
     return new BackslashEscapes(body.open(), syntax, judge);

@@ -142,7 +142,12 @@ record CsvSyntax(char delimiter, boolean padded, @Nullable Quoting quoting) {
 
   private static Fit fit(char delimiter, @Nullable Quoting given, TextHead head) {
     Quoting quoting =
-        given == null && BackslashEscapes.areIn(head, new CsvSyntax(delimiter, false, null))
+        given == null
+                && head.sample().contains("\\\"")
+                && head.isBytewise()
+                && BackslashEscapes.judge(
+                        head.sample(), new CsvSyntax(delimiter, false, null), head.whole())
+                    == Quoting.BACKSLASH
             ? Quoting.BACKSLASH
             : given;
     List<CsvRecord> loosely =

@@ -14,9 +14,9 @@ interface Dialect {
   interface Body {
     InputStream open() throws IOException;
 
-    /** All of the text that the run is part of, or nothing if that cannot be read again. */
-    default InputStream openWhole() throws IOException {
-      return InputStream.nullInputStream();
+    /** All of the text that the run is part of, or null if that cannot be read again. */
+    default @Nullable InputStream openWhole() throws IOException {
+      return null;
     }
 
     /** Whether the run begins where the text does. */
