@@ -53,6 +53,28 @@ def test_a_write_that_the_client_cannot_convert_is_set_aside(
     assert client.writer(table).written("r", {later: ROW}) == [True]
 
 
+def test_many_refusals_share_a_few_calls(
+    cluster: DevCluster, client: firth.Client, table: str, tmp_path: Path
+) -> None:
+    client.create_table(table, SCHEMA, key="robot")
+    with offline(table, tmp_path) as writer:
+        ids = [writer.write(ROW | {"speed": 1} if n % 2 else ROW) for n in range(200)]
+    calls = []
+
+    def token() -> str:
+        calls.append(1)
+        return "any"
+
+    with firth.Client(cluster.url, token=token) as robot:
+        writer = robot.spooled_writer(table, tmp_path)
+        with pytest.raises(firth.FirthError, match="100 writes failed"):
+            writer.flush()
+
+        assert [write.id for write in writer.refused()] == ids[1::2]
+    assert len(calls) < 100
+    assert cluster.read(table, 100).num_rows == 100
+
+
 def test_writes_from_before_a_drop_do_not_enter_the_next_table_of_the_name(
     cluster: DevCluster, client: firth.Client, table: str, tmp_path: Path
 ) -> None:

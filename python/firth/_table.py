@@ -72,15 +72,17 @@ class Table:
             return False
         return True
 
-    def knows(self, write_id: str) -> bool:
-        """Whether a durable write has this ID. False if the token may not use the ID."""
+    def used_among(self, ids: list[str]) -> set[str]:
+        """Those that a durable write has. None of them is an ID that the token may not use."""
         try:
-            answer = self.cluster.call("POST", f"{self.path}/written", {"ids": [write_id]})
+            answer = self.cluster.call("POST", f"{self.path}/written", {"ids": ids})
         except FirthError as error:
             if error.code not in ("forbidden", "invalid"):
                 raise
-            return False
-        return bool(answer["written"][0])
+            # One such ID refuses them all, as does a node of 0.6.0 that is asked about several.
+            half = len(ids) // 2
+            return self.used_among(ids[:half]) | self.used_among(ids[half:]) if half else set()
+        return {one for one, is_used in zip(ids, answer["written"], strict=True) if is_used}
 
     def has(self, bucket: int, write_id: str) -> bool:
         """Whether it has a write that this bucket once took, though a restore undid a doubling."""

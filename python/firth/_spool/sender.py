@@ -7,9 +7,10 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import takewhile
+from typing import Any
 
 from firth._cluster import Cluster
-from firth._errors import FirthError, invalid
+from firth._errors import FirthError, invalid, unavailable
 from firth._frames import with_gaps_decided
 from firth._ids import WriteIds
 from firth._latest import LatestWrites
@@ -48,6 +49,30 @@ class _Sent:
     # Whether the table's types decide what its NaN means, so that two sendings may differ.
     has_gaps: bool = False
     outcome: Receipt | FirthError | None = None
+
+    def may_be_stored(self) -> bool:
+        """An earlier run may have sent it while it still fitted. No other write has its ID."""
+        code = self.outcome.code if isinstance(self.outcome, FirthError) else None
+        return bool(self.id) and (code in _MISFITS or (self.has_gaps and code == "id_reused"))
+
+
+class _BatchedTable(Table):
+    """One look at the table serves all the records that were read before it."""
+
+    is_fresh = False
+
+    def reload(self) -> None:
+        if not self.is_fresh:
+            try:
+                super().reload()
+            except FirthError as error:
+                # A failed look must end the attempt, and not pass for a record's own fault.
+                raise unavailable(error.message) if error.code in _MISFITS else error from None
+            self.is_fresh = True
+
+    def has_rescued(self, write_id: str, dicts: list[Any]) -> bool:
+        """The sender asks about the IDs of all misfits together."""
+        return False
 
 
 class _Bell:
@@ -116,7 +141,7 @@ class Sender:
                 self._hurry.wait(backoff_s(failures, _LONGEST_PAUSE_S))
 
     def _attempt(self) -> None:
-        table = self.table = Table(self._cluster, self._name)
+        table = self.table = _BatchedTable(self._cluster, self._name)
         table.require_writable(self._ids.unused)
         self.trouble = None
         self._ids.fit(table.first_seen_buckets)
@@ -145,21 +170,27 @@ class Sender:
             self._spool.remove(record)
         self._spool.save_acknowledged(self._restores.latest.replaced_by(table).save())
 
-    def _send_all(self, table: Table, pipeline: Pipeline) -> None:
+    def _send_all(self, table: _BatchedTable, pipeline: Pipeline) -> None:
         window: deque[_Sent] = deque()
         size = 0
         while not self._stopped:
             ended = list(takewhile(lambda sent: sent.outcome or not sent.record.intact, window))
             if ended:
                 self._spool.save_acknowledged(self._restores.latest.save())
+                self._settle(ended, table, pipeline)
             for _ in ended:
-                size -= len(window[0].record.data)
-                self._settle(window.popleft(), table, pipeline)
-            has_room = len(window) < _WINDOW_WRITES and size < _WINDOW_BYTES
-            if has_room and (record := self._spool.read()):
-                window.append(self._send(record, table, pipeline))
+                size -= len(window.popleft().record.data)
+            records: list[Record] = []
+            while (
+                len(window) + len(records) < _WINDOW_WRITES
+                and size < _WINDOW_BYTES
+                and (record := self._spool.read())
+            ):
+                records.append(record)
                 size += len(record.data)
-            else:
+            table.is_fresh = False
+            window.extend(self._send(one, table, pipeline) for one in records if not self._stopped)
+            if not records:
                 self._work.wait()
 
     def _send(self, record: Record, table: Table, pipeline: Pipeline) -> _Sent:
@@ -176,7 +207,6 @@ class Sender:
                 # A failed look at the table ends the attempt, before a later write can pass.
                 if misfit.code not in _MISFITS:
                     raise
-                table.require_writable(self._ids.unused)
                 end(misfit)
         return sent
 
@@ -204,23 +234,25 @@ class Sender:
         except Exception as error:
             raise invalid(f"The client cannot convert it: {error!r:.200}") from error
 
-    def _settle(self, sent: _Sent, table: Table, pipeline: Pipeline) -> None:
-        record, error = sent.record, sent.outcome
-        if isinstance(error, FirthError):
-            # A `conflict` is final only in an attempt that has just looked the table up.
-            may_pass = error.code not in _OWN_FAULTS or (error.code == "conflict" and self._settled)
-            if may_pass or pipeline.has_given_up():
-                raise error
-            # An earlier run may have sent it while it still fitted. No other write has its ID.
-            may_be_stored = error.code in _MISFITS or (sent.has_gaps and error.code == "id_reused")
-            is_stored = bool(sent.id) and may_be_stored and table.knows(sent.id)
-            table.require_writable(self._ids.unused)
-            if not is_stored:
-                self._set_aside(record, error.code, f"Write {sent.id}: {error}")
-        elif not record.intact:
-            self._skip(record)
-        self._spool.remove(record)
-        self._settled += 1
+    def _settle(self, ended: list[_Sent], table: Table, pipeline: Pipeline) -> None:
+        stored_ids: set[str] | None = None
+        for sent in ended:
+            record, error = sent.record, sent.outcome
+            if isinstance(error, FirthError):
+                # A `conflict` is final only in an attempt that has just looked the table up.
+                may_pass = error.code == "conflict" and self._settled
+                if error.code not in _OWN_FAULTS or may_pass or pipeline.has_given_up():
+                    raise error
+                if stored_ids is None:
+                    ids = [one.id for one in ended if one.may_be_stored()]
+                    stored_ids = table.used_among(ids) if ids else set()
+                    table.require_writable(self._ids.unused)
+                if not (sent.may_be_stored() and sent.id in stored_ids):
+                    self._set_aside(record, error.code, f"Write {sent.id}: {error}")
+            elif not record.intact:
+                self._skip(record)
+            self._spool.remove(record)
+            self._settled += 1
 
     def _skip(self, record: Record) -> None:
         where = f"{record.end - record.start} bytes at {record.start} of {record.segment.path}"

@@ -15,8 +15,11 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -48,7 +51,27 @@ final class SpoolSender {
   private static final String REMADE =
       "The table has been dropped and made again since this was written. Resend the refused writes if they belong in the new one";
 
-  private record Sent(Entry entry, CompletableFuture<?> outcome) {}
+  /** A record in the window. One that {@code wasKeptBack} was refused by the client itself. */
+  private record Sent(Entry entry, CompletableFuture<?> outcome, boolean wasKeptBack) {
+    @Nullable FirthException refusal() {
+      try {
+        Waits.result(outcome);
+        return null;
+      } catch (FirthException e) {
+        return e;
+      }
+    }
+
+    /** An earlier run may have sent it while it still fitted. No other write has its ID. */
+    boolean mayBeStored() {
+      FirthException refusal = refusal();
+      return refusal != null && refusal.code().isMisfit();
+    }
+
+    String id() {
+      return StoredWrite.idOf(entry.data());
+    }
+  }
 
   private final Spool spool;
   private final String table;
@@ -209,79 +232,89 @@ final class SpoolSender {
     long bytes = 0;
     while (!stopped) {
       layout = writer.layout();
-      long ended = window.stream().takeWhile(sent -> sent.outcome().isDone()).count();
-      if (ended > 0) {
+      List<Sent> ended = window.stream().takeWhile(sent -> sent.outcome().isDone()).toList();
+      if (!ended.isEmpty()) {
         spool.saveAcknowledged(restores.save(writer.layout().table()));
+        settle(ended, writer);
       }
-      for (; ended > 0; ended--) {
-        bytes -= window.element().entry().data().length;
-        settle(window.remove(), writer);
+      for (int n = 0; n < ended.size(); n++) {
+        bytes -= window.remove().entry().data().length;
       }
-      Entry next = window.size() < WINDOW_WRITES && bytes < windowBytes() ? spool.read() : null;
-      if (next == null) {
+      List<Entry> batch = new ArrayList<>();
+      while (window.size() + batch.size() < WINDOW_WRITES && bytes < windowBytes()) {
+        Entry next = spool.read();
+        if (next == null) {
+          break;
+        }
+        batch.add(next);
+        bytes += next.data().length;
+      }
+      if (batch.isEmpty()) {
         await(work, Long.MAX_VALUE);
       } else {
-        CompletableFuture<?> outcome = send(next, writer);
-        CompletableFuture<?> unused = outcome.whenComplete((result, failure) -> wake());
-        window.add(new Sent(next, outcome));
-        bytes += next.data().length;
+        send(batch, writer, window);
       }
     }
   }
 
-  private CompletableFuture<?> send(Entry entry, TableWriter writer) {
-    if (entry.state() != Entry.State.INTACT) {
-      return CompletableFuture.completedFuture(entry);
+  /** One look at the table, at the first misfit, serves all records that were read before it. */
+  private void send(List<Entry> batch, TableWriter writer, Deque<Sent> window) {
+    boolean hasLooked = false;
+    for (int n = 0; n < batch.size() && !stopped; n++) {
+      Sent sent = send(batch.get(n), writer);
+      if (sent.wasKeptBack() && !hasLooked) {
+        // A failed look ends the attempt, before a later write can pass.
+        layout = writer.reloadLayout();
+        hasLooked = true;
+        sent = send(batch.get(n), writer);
+      }
+      CompletableFuture<?> unused = sent.outcome().whenComplete((result, failure) -> wake());
+      window.add(sent);
     }
+  }
+
+  private Sent send(Entry entry, TableWriter writer) {
+    if (entry.state() != Entry.State.INTACT) {
+      return new Sent(entry, CompletableFuture.completedFuture(entry), false);
+    }
+    FirthException misfit;
     try {
-      return submit(entry, writer);
+      StoredWrite write = StoredWrite.decode(entry.data());
+      return new Sent(entry, writer.writeUnasked(write.id(), write.rows()), false);
     } catch (FirthException e) {
-      // A failed look at the table ends the attempt, before a later write can pass.
       if (!mayBeOwnFault(e.code())) {
         throw e;
       }
-      writer.requireWritable();
-      return CompletableFuture.failedFuture(e);
+      misfit = e;
+    } catch (RuntimeException | StackOverflowError e) {
+      misfit = new FirthException(ErrorCode.INVALID, "The client cannot convert a write: " + e, e);
     }
+    return new Sent(entry, CompletableFuture.failedFuture(misfit), true);
   }
 
-  /** Any exception is the write's own if it comes again just after the table has answered. */
-  private static CompletableFuture<?> submit(Entry entry, TableWriter writer) {
-    for (boolean isRepeat = false; ; isRepeat = true) {
-      try {
-        StoredWrite write = StoredWrite.decode(entry.data());
-        return writer.write(write.id(), write.rows());
-      } catch (FirthException e) {
-        throw e;
-      } catch (RuntimeException | StackOverflowError e) {
-        if (isRepeat) {
-          throw new FirthException(ErrorCode.INVALID, "The client cannot convert a write: " + e, e);
+  private void settle(List<Sent> ended, TableWriter writer) throws IOException {
+    Set<String> stored = null;
+    for (Sent sent : ended) {
+      Entry entry = sent.entry();
+      FirthException refusal = sent.refusal();
+      if (refusal != null) {
+        if (!mayBeOwnFault(refusal.code()) || writer.outbox.hasHalted()) {
+          throw refusal;
         }
-        writer.requireWritable();
+        if (stored == null) {
+          List<String> ids = ended.stream().filter(Sent::mayBeStored).map(Sent::id).toList();
+          stored = ids.isEmpty() ? Set.of() : writer.usedAmong(ids);
+          writer.requireWritable();
+        }
+        if (!(sent.mayBeStored() && stored.contains(sent.id()))) {
+          setAside(entry, refusal);
+        }
+      } else if (entry.state() != Entry.State.INTACT) {
+        skip(entry);
       }
+      spool.remove(entry);
+      settled++;
     }
-  }
-
-  private void settle(Sent sent, TableWriter writer) throws IOException {
-    Entry entry = sent.entry();
-    try {
-      Waits.result(sent.outcome());
-    } catch (FirthException refusal) {
-      if (!mayBeOwnFault(refusal.code()) || writer.outbox.hasHalted()) {
-        throw refusal;
-      }
-      // An earlier run may have sent it while it still fitted. No other write has its ID.
-      boolean isStored = refusal.code().isMisfit() && writer.knows(StoredWrite.idOf(entry.data()));
-      writer.requireWritable();
-      if (!isStored) {
-        setAside(entry, refusal);
-      }
-    }
-    if (entry.state() != Entry.State.INTACT) {
-      skip(entry);
-    }
-    spool.remove(entry);
-    settled++;
   }
 
   private boolean mayBeOwnFault(ErrorCode code) {

@@ -10,9 +10,11 @@ import dev.firth.wire.Frames;
 import dev.firth.wire.Timeouts;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +87,7 @@ public final class TableWriter {
    * adds or rescues such rows, a node checks them, and any refusal comes through the future.
    */
   public CompletableFuture<WriteResult> write(Iterable<?> rows) {
-    return writeValues(null, rows);
+    return writeValues(null, rows, true);
   }
 
   public CompletableFuture<WriteResult> write(Rows rows) {
@@ -93,7 +95,7 @@ public final class TableWriter {
   }
 
   public CompletableFuture<WriteResult> write(String id, Iterable<?> rows) {
-    return writeValues(id, rows);
+    return writeValues(id, rows, true);
   }
 
   /** Writes under the caller's ID. It may be a new write or a repeat. */
@@ -187,17 +189,28 @@ public final class TableWriter {
     return part.offset() < table.buckets(api, query).path(part.bucket()).path("committed").asLong();
   }
 
-  /** Whether a durable write has this ID. False if the token may not use the ID. */
-  boolean knows(String id) {
+  /** Those that a durable write has. None of them is an ID that the token may not use. */
+  Set<String> usedAmong(List<String> ids) {
+    Set<String> used = new HashSet<>();
     try {
-      JsonNode answer = api.call("POST", table.path() + "/written", Map.of("ids", List.of(id)));
-      return answer.path("written").path(0).asBoolean();
+      JsonNode answer = api.call("POST", table.path() + "/written", Map.of("ids", ids));
+      for (int i = 0; i < ids.size(); i++) {
+        if (answer.path("written").path(i).asBoolean()) {
+          used.add(ids.get(i));
+        }
+      }
     } catch (FirthException e) {
       if (e.code() != ErrorCode.FORBIDDEN && e.code() != ErrorCode.INVALID) {
         throw e;
       }
-      return false;
+      // One such ID refuses them all, as does a node of 0.6.0 that is asked about several.
+      int half = ids.size() / 2;
+      if (half > 0) {
+        used.addAll(usedAmong(ids.subList(0, half)));
+        used.addAll(usedAmong(ids.subList(half, ids.size())));
+      }
     }
+    return used;
   }
 
   /** Sends a write of no rows, which fails only if the link, the token or the table does. */
@@ -211,16 +224,23 @@ public final class TableWriter {
     return ago.isNumber() ? OptionalLong.of(ago.asLong()) : OptionalLong.empty();
   }
 
-  private CompletableFuture<WriteResult> writeValues(@Nullable String id, Iterable<?> given) {
+  /** Judges the rows by the layout last seen, and makes no call. */
+  CompletableFuture<WriteResult> writeUnasked(String id, Iterable<?> rows) {
+    return writeValues(id, rows, false);
+  }
+
+  private CompletableFuture<WriteResult> writeValues(
+      @Nullable String id, Iterable<?> given, boolean mayAsk) {
     List<Object> copies = new ArrayList<>();
     given.forEach(row -> copies.add(Snapshot.ofRow(row)));
     // A node judges what does not fit a table that may take it, so that needs no look at the table.
     TableLayout known = table.layout(api);
-    RowsBuilder builder = new RowsBuilder(known.takesMisfits() ? known : layout());
+    RowsBuilder builder = new RowsBuilder(known.takesMisfits() || !mayAsk ? known : layout());
     try {
       copies.forEach(builder::addCopy);
     } catch (FirthException misfit) {
-      if (!misfit.code().isMisfit() || !(layout().takesMisfits() || wasRescued(id, copies))) {
+      if (!misfit.code().isMisfit()
+          || !(layout().takesMisfits() || (mayAsk && wasRescued(id, copies)))) {
         throw misfit;
       }
       return submit(id == null ? nextId() : id, new TypedRows(table, api, copies));

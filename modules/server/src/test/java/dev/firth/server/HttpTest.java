@@ -150,6 +150,11 @@ class HttpTest {
     assertThat(
             cluster.send(1, "POST", path, "{\"key\": \"r\", \"ids\": [\"r:1\", \"r:2\"]}").text())
         .isEqualTo("{\"written\":[false,true]}");
+    cluster.write(0, table, "w@1:1", row("r", 2));
+    cluster.write(0, table, "w@2:1", row("r", 3));
+    String ofManyHomes = "{\"ids\": [\"w@2:1\", \"w@1:2\", \"r:2\", \"w@3:1\", \"w@1:1\"]}";
+    assertThat(cluster.send(1, "POST", path, ofManyHomes).text())
+        .isEqualTo("{\"written\":[true,false,true,false,true]}");
     assertThat(cluster.send(1, "POST", path, "{\"bucket\": 4, \"ids\": []}").status())
         .isEqualTo(400);
     assertThat(cluster.send(1, "POST", path, "{\"bucket\": 0, \"ids\": [null]}").status())

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -66,6 +67,30 @@ final class SpoolRecoveryTest {
           .hasMessageContainingAll("3 writes failed", "Set aside", "cannot convert");
     }
     assertThat(rowsIn("t.odd")).isOne();
+  }
+
+  @Test
+  void manyRefusalsShareAFewCallsAndAStoredWriteIsNotAmongThem() throws IOException {
+    cluster.createTable("t.mixed", 1);
+    client.table("t.mixed").write("w@0:100", ROW).join();
+    try (Spool spool = Spool.open(folder.resolve("t.mixed"), 1 << 30)) {
+      // An ID that cannot be asked about must not hide the answers for the others.
+      spool.append(new StoredWrite("", WITH_SPEED).encode());
+      for (int n = 0; n < 200; n++) {
+        spool.append(new StoredWrite("w@0:" + n, n % 2 == 0 ? WITH_SPEED : ROW).encode());
+      }
+    }
+    AtomicInteger calls = new AtomicInteger();
+    ClientSettings counting =
+        ClientSettings.of(cluster.url(0)).withTokens(() -> "call-" + calls.incrementAndGet());
+
+    try (FirthClient robot = FirthClient.connect(counting)) {
+      SpooledWriter writer = robot.spooledWriter("t.mixed", folder);
+      assertThatThrownBy(() -> writer.flush(PATIENCE)).hasMessageContaining("100 writes failed");
+    }
+
+    assertThat(calls).hasValueLessThan(100);
+    assertThat(rowsIn("t.mixed")).isEqualTo(101);
   }
 
   @Test

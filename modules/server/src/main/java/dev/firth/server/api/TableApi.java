@@ -31,6 +31,7 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Home;
 import dev.firth.wire.TableName;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -248,19 +249,41 @@ final class TableApi {
         .lookUp(name)
         .thenCompose(
             target ->
-                node.writes().written(target.table().ref(), bucketOf(question, ids, target), ids))
+                question.bucket() == null && question.key() == null
+                    ? askHomes(target, ids)
+                    : node.writes().written(target.table().ref(), bucketOf(question, target), ids))
         .thenApply(written -> Map.of("written", written));
   }
 
-  private static int bucketOf(Question question, List<String> ids, Target target) {
+  private CompletableFuture<List<Boolean>> askHomes(Target target, List<String> ids) {
+    StreamLayout layout = target.table().layout();
+    Map<Integer, List<String>> byHome = new TreeMap<>();
+    for (String id : ids) {
+      byHome
+          .computeIfAbsent(Home.of(id, layout.keyText(), layout.buckets()), _ -> new ArrayList<>())
+          .add(id);
+    }
+    Map<String, Boolean> written = new HashMap<>();
+    return Futures.each(
+            byHome.entrySet(),
+            home ->
+                node.writes()
+                    .written(target.table().ref(), home.getKey(), home.getValue())
+                    .thenAccept(
+                        answers -> {
+                          for (int i = 0; i < answers.size(); i++) {
+                            written.put(home.getValue().get(i), answers.get(i));
+                          }
+                        }))
+        .thenApply(_ -> ids.stream().map(written::get).toList());
+  }
+
+  private static int bucketOf(Question question, Target target) {
     StreamLayout layout = target.table().layout();
     Integer bucket = question.bucket();
     String key = question.key();
     if (bucket == null && key != null) {
       return target.schema().bucketOfKey(key);
-    }
-    if (bucket == null && ids.size() == 1) {
-      return Home.of(ids.getFirst(), layout.keyText(), layout.buckets());
     }
     if (bucket == null || bucket < 0 || bucket >= layout.buckets()) {
       throw invalid("Give a 'key', or a 'bucket' from 0 to " + (layout.buckets() - 1));
