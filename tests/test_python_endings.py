@@ -1,9 +1,12 @@
 """Every write of the Python client ends, and its end tells the truth."""
 
+import gc
 import os
 import subprocess
 import sys
 import threading
+import weakref
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -152,6 +155,45 @@ def test_a_refused_token_does_not_deny_a_write_whose_answer_was_lost(
         writer.close()
     assert failure.value.retry
     assert cluster.read(table, 1).num_rows == 1
+
+
+def test_a_client_frees_closed_writers_and_closes_those_that_were_dropped_open(
+    cluster: DevCluster, client: firth.Client, table: str, tmp_path: Path
+) -> None:
+    closed = []
+    for make in (client.writer, lambda name: client.spooled_writer(name, tmp_path)):
+        with make(table) as writer:
+            closed.append(weakref.ref(writer))
+    del writer
+    outcome = client.writer(table).write(ROW)
+
+    def are_freed() -> bool | None:
+        gc.collect()
+        return not any(reference() for reference in closed) or None
+
+    eventually(are_freed, "the closed writers to be freed", 20)
+    client.close()
+    assert outcome.done()
+
+
+def test_a_create_and_a_drop_whose_answers_were_lost_succeed(
+    client: firth.Client, table: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    exchange, changes = Cluster._exchange, Counter[str]()
+
+    def lose_the_first_answer(self: Cluster, method: str, path: str, *rest: Any) -> Any:
+        answer = exchange(self, method, path, *rest)
+        if method != "GET" and "/tables" in path:
+            changes[path] += 1
+            if changes[path] == 1:
+                raise firth.FirthError("unavailable", "The answer was lost", retry=True)
+        return answer
+
+    monkeypatch.setattr(Cluster, "_exchange", lose_the_first_answer)
+    client.create_table(f"{table}_new", pa.schema([("robot", pa.string())]), key="robot")
+    client.drop_table(f"{table}_new")
+
+    assert [count for path, count in changes.items() if "commitId=" in path] == [2, 2]
 
 
 def test_a_write_that_fails_at_exit_fails_the_program(

@@ -265,6 +265,26 @@ def test_the_python_client_uses_tls_and_its_token(secured: Secured) -> None:
         firth.Client(secured.cluster.url).writer("depot.events")
 
 
+def test_a_write_that_is_given_up_behind_a_rate_limit_names_it(secured: Secured) -> None:
+    url, admin = secured.cluster.url, secured.token("admin")
+    firth.Client(url, token=admin, tls_ca=secured.certificate).create_table(
+        "depot.limited", SCHEMA, key="robot"
+    )
+    secured.cluster.firth(
+        "limit", "key", "slow", "1B/s", "--token", admin, "--tls-ca", secured.certificate
+    )
+    token = secured.token("write", "--key", "slow")
+    robot = firth.Client(url, token=token, tls_ca=secured.certificate, give_up_after_s=10)
+    writer = robot.writer("depot.limited", name="slow")
+
+    # A node learns of the limit within seconds, and the first write after that uses it up.
+    failure = eventually(lambda: writer.write([{"robot": "slow"}] * 99).exception(), "a failure")
+
+    assert "'slow' is limited to 1 bytes a second" in str(failure)
+    with pytest.raises(firth.FirthError):
+        robot.close()
+
+
 def test_a_token_that_can_only_write_sends_files(secured: Secured, tmp_path: Path) -> None:
     url, log = secured.cluster.url, tmp_path / "log.csv"
     with firth.Client(url, token=secured.token("admin"), tls_ca=secured.certificate) as admin:

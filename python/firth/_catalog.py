@@ -1,5 +1,7 @@
 """Where the Iceberg catalog serves a table."""
 
+import uuid
+
 from firth._cluster import segment
 from firth._errors import invalid
 
@@ -11,6 +13,11 @@ def split(name: str) -> tuple[list[str], str]:
     if not (levels and all(levels) and table):
         raise invalid(f"A table is named as namespace.table, not as '{name}'")
     return levels, table
+
+
+def once() -> str:
+    """A query by which a node knows a repeat, which its own first copy would otherwise refuse."""
+    return f"?commitId={uuid.uuid4()}"
 
 
 def tables_path(levels: list[str]) -> str:

@@ -1,14 +1,14 @@
 import contextlib
 import datetime
 import os
+import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
-from uuid import uuid4
 
 import pyarrow as pa
 
-from firth._catalog import NAMESPACES, split, table_path, tables_path
+from firth._catalog import NAMESPACES, once, split, table_path, tables_path
 from firth._cluster import Cluster
 from firth._errors import FirthError
 from firth._follower import Follower, position_at
@@ -52,7 +52,8 @@ class Client:
             give_up_after_s,
             compress,
         )
-        self._writers: list[Writer | SpooledWriter] = []
+        # An open writer is kept by the program's exit, and a closed one only by its user.
+        self._writers = weakref.WeakKeyDictionary[Writer | SpooledWriter, None]()
 
     def create_table(
         self,
@@ -82,7 +83,7 @@ class Client:
         path = table_path(name)
         # A try that was given up may still arrive, when another table has the name.
         uuid = self._cluster.call("GET", f"{path}?only=uuid")["metadata"]["table-uuid"]
-        self._cluster.call("DELETE", f"{path}?purgeRequested=true&tableUuid={uuid}")
+        self._cluster.call("DELETE", f"{path}{once()}&purgeRequested=true&tableUuid={uuid}")
 
     def writer(
         self, table: str, *, name: str = DEFAULT_NAME, max_in_flight_bytes: int = 64 << 20
@@ -92,7 +93,7 @@ class Client:
         Its write IDs start with `name`. A token that is bound to a key needs that key there.
         """
         writer = Writer(Table(self._cluster, table), name, max_in_flight_bytes)
-        self._writers.append(writer)
+        self._writers[writer] = None
         return writer
 
     def spooled_writer(
@@ -108,7 +109,7 @@ class Client:
         It needs no network to open, and is closed with the client. `name` is as for `writer`.
         """
         writer = SpooledWriter(self._cluster, table, name, Path(folder), max_bytes)
-        self._writers.append(writer)
+        self._writers[writer] = None
         return writer
 
     def follow(
@@ -146,8 +147,9 @@ class Client:
     def close(self) -> None:
         """Closes every writer, and raises if one of their writes failed."""
         with contextlib.ExitStack() as closing:
-            for writer in self._writers.copy():
-                closing.callback(writer.close)
+            for reference in self._writers.keyrefs():
+                if writer := reference():
+                    closing.callback(writer.close)
 
     def __enter__(self) -> Self:
         return self
@@ -157,8 +159,7 @@ class Client:
 
     def _create(self, path: str, body: object, tolerated: tuple[str, ...]) -> None:
         try:
-            # The ID keeps a repeat of the call from finding its own result in the way.
-            self._cluster.call("POST", f"{path}?commitId={uuid4()}", body)
+            self._cluster.call("POST", path + once(), body)
         except FirthError as error:
             if error.code not in tolerated:
                 raise

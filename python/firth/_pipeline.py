@@ -174,6 +174,7 @@ class Pipeline:
         if "nodes" in answer:
             self._table.cluster.nodes.learn(answer["nodes"])
         if "alive" in answer:
+            self._last_trouble = answer.get("limit", self._last_trouble)
             return
         if "grant" in answer:
             self._asking = False

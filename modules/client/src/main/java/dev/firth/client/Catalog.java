@@ -59,8 +59,7 @@ public final class Catalog {
       createNamespace(levels.subList(0, depth));
     }
     request.put("name", table.name());
-    // The ID keeps a repeat of the call from finding its own table in the way.
-    api.call("POST", tablesPath(table.namespace()) + "?commitId=" + UUID.randomUUID(), request);
+    api.call("POST", tablesPath(table.namespace()) + once(), request);
     tables.forget(table);
   }
 
@@ -69,7 +68,7 @@ public final class Catalog {
     TableName table = TableName.parse(name);
     // A try that was given up may still arrive, when another table has the name.
     String uuid = api.get(pathOf(table) + "?only=uuid").at("/metadata/table-uuid").asText();
-    api.call("DELETE", pathOf(table) + "?purgeRequested=true&tableUuid=" + uuid, null);
+    api.call("DELETE", pathOf(table) + once() + "&purgeRequested=true&tableUuid=" + uuid, null);
     tables.forget(table);
   }
 
@@ -83,7 +82,7 @@ public final class Catalog {
     TableName target = TableName.parse(to);
     Map<String, Object> request =
         Map.of("source", identifier(source), "destination", identifier(target));
-    String once = "/rename?commitId=" + UUID.randomUUID();
+    String once = "/rename" + once();
     try {
       api.call("POST", ROOT + "/tables" + once + "&replace=" + replace, request);
     } catch (FirthException e) {
@@ -106,6 +105,11 @@ public final class Catalog {
       }
       return Optional.empty();
     }
+  }
+
+  /** A query by which a node knows a repeat, which its own first copy would otherwise refuse. */
+  private static String once() {
+    return "?commitId=" + UUID.randomUUID();
   }
 
   private static Map<String, Object> identifier(TableName table) {

@@ -10,8 +10,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -98,6 +103,36 @@ class ApiTest {
       assertThat(api.get("/api/status").isObject()).isTrue();
       assertThat(tries).hasValue(2);
     }
+  }
+
+  @Test
+  void eachChangeOfTheCatalogHasAKeyThatItsRepeatKeeps() throws IOException {
+    List<String> keys = new CopyOnWriteArrayList<>();
+    node.createContext(
+        "/iceberg",
+        exchange -> {
+          String path = exchange.getRequestURI().getPath();
+          boolean changes = path.contains("/tables") && !exchange.getRequestMethod().equals("GET");
+          if (changes) {
+            Matcher key = Pattern.compile("commitId=[^&]+").matcher("" + exchange.getRequestURI());
+            keys.add(key.find() ? key.group() : "");
+          }
+          exchange.sendResponseHeaders(changes && keys.size() % 2 == 1 ? 503 : 200, 2);
+          exchange.getResponseBody().write("{}".getBytes(UTF_8));
+          exchange.close();
+        });
+    placeholder.close();
+    node.bind(address, 0);
+    node.start();
+
+    try (FirthClient client = FirthClient.connect(url)) {
+      client.catalog().createTable("a.b", "robot string", "robot", 1);
+      client.catalog().rename("a.b", "a.c", false);
+      client.catalog().dropTable("a.c");
+    }
+
+    assertThat(keys).hasSize(6).doesNotContain("");
+    assertThat(Set.copyOf(keys)).hasSize(3);
   }
 
   private ClientSettings endingOutage() {

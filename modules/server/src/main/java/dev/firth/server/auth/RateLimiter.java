@@ -28,9 +28,12 @@ public final class RateLimiter {
   public record Excess(Rate rate, long waitMs) {
     public FirthException refusal() {
       return new FirthException(
-          ErrorCode.OVERLOADED,
-          "The %s '%s' is limited to %d bytes a second. Send this again in %d ms"
-              .formatted(rate.kind().text(), rate.name(), rate.bytesPerSecond(), waitMs));
+          ErrorCode.OVERLOADED, "%s. Send this again in %d ms".formatted(reason(), waitMs));
+    }
+
+    public String reason() {
+      return "The %s '%s' is limited to %d bytes a second"
+          .formatted(rate.kind().text(), rate.name(), rate.bytesPerSecond());
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.firth.server.flight;
 
 import dev.firth.runtime.Json;
+import dev.firth.server.auth.RateLimiter;
 import dev.firth.server.ingest.Intake;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
@@ -86,6 +87,7 @@ final class Notes {
   private final Inbox inbox;
   private final Supplier<List<String>> nodes;
   private List<String> toldNodes = List.of();
+  private boolean hasToldOfLimit;
 
   Notes(
       Results results,
@@ -105,11 +107,20 @@ final class Notes {
     results.note(Map.of("grant", bytes));
   }
 
+  /** Names the rate that slows the call, for a sender that ends up giving writes up. */
+  void heldBack(RateLimiter.Excess excess) {
+    if (!hasToldOfLimit) {
+      hasToldOfLimit = true;
+      results.note(Map.of("alive", true, "limit", excess.reason()));
+    }
+  }
+
   /** A sender cannot ping within a call, so the node speaks whenever it may be kept waiting. */
   private void watch() {
     if (results.isClosed()) {
       return;
     }
+    hasToldOfLimit = false;
     boolean awaited = inbox.takeArrivals() || results.isOwing();
     if ((!results.takeSpoken() && awaited) || !nodes.get().equals(toldNodes)) {
       intake.ping(this::reassure, home);

@@ -239,6 +239,9 @@ final class PutStream extends ServerCall.Listener<byte[]> {
     if (caller.trySpend(requireNonNull(table), bytes) instanceof RateLimiter.Excess excess) {
       caller.requireValid();
       inbox.awaitRoom(bytes);
+      if (notes != null) {
+        notes.heldBack(excess);
+      }
       // The limit may be lifted during a long wait.
       CompletableFuture.delayedExecutor(
               Math.min(excess.waitMs(), 1_000), TimeUnit.MILLISECONDS, home)
