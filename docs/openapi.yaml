@@ -143,8 +143,8 @@ paths:
     parameters: [$ref: "#/components/parameters/Table"]
     post:
       operationId: written
-      summary: Which write IDs one bucket has durably accepted
-      description: An ID may have been used for other rows. To compare them, send the write with `compare=true`. Given one ID, and no key or bucket, it asks the bucket that is the home of that ID.
+      summary: Which write IDs have been durably accepted
+      description: An ID may have been used for other rows. To compare them, send the write with `compare=true`. Given no key or bucket, it asks the home of each ID.
       requestBody:
         required: true
         content:
