@@ -45,6 +45,22 @@ def test_a_burst_of_new_fields_is_converted_once(
     assert not again
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="A node reads a stream's next write only once the last has its columns",
+)
+def test_waiting_writes_get_their_columns_together(cluster: DevCluster, table: str) -> None:
+    cluster.firth("table", "create", table, "robot string", *ADDING)
+    before = len(cluster.catalog().load_table(table).schemas())
+
+    with firth.Client(cluster.url) as client, client.writer(table) as writer:
+        for n in range(4):
+            writer.write({"robot": "r", f"f{n}": n})
+
+    assert len(cluster.catalog().load_table(table).schemas()) - before < 4
+
+
 def test_pairs_for_a_column_that_has_since_become_a_map(cluster: DevCluster, table: str) -> None:
     cluster.firth("table", "create", table, "robot string", *ADDING)
 
