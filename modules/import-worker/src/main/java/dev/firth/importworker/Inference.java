@@ -58,6 +58,7 @@ record Inference(Readers readers, boolean thorough) {
     }
     Type row = merged(shown);
     if (Widening.names(Widening.filled(row)).isEmpty()) {
+      requireReadable(row, files);
       throw new FirthException(
           ErrorCode.INVALID,
           "The inputs show no columns, from %s on. %s For an empty table, give a --schema"
@@ -77,6 +78,19 @@ record Inference(Readers readers, boolean thorough) {
       }
     }
     return row;
+  }
+
+  /** A malformed first row also hides all values, and reading it names its line. */
+  private void requireReadable(Type row, List<InputFile> files) throws IOException {
+    List<Types.NestedField> texts =
+        Member.of(row).stream()
+            .filter(one -> one.type().equals(Widening.NOTHING))
+            .map(one -> Widening.field(one.column(), Types.StringType.get()))
+            .toList();
+    if (!texts.isEmpty()) {
+      Type all = FolderColumns.addTo(Types.StructType.of(texts), files, readers);
+      readers.tryOut(files, finish(all));
+    }
   }
 
   /**

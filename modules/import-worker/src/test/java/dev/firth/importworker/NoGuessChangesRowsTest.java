@@ -48,6 +48,30 @@ class NoGuessChangesRowsTest {
   }
 
   @Test
+  void aWrappedRowsFirstLineMayEndWithAnInnerObject() throws IOException {
+    String columns = "id long, note string, stops list<struct<id: long>>";
+    String text =
+        "{\"id\":1}\n{\"id\":2,\"stops\":[{\"id\":8}\n,\n{\"id\":9}\n]}\n{\"note\":\"{\"}\n{\"id\":3}\n";
+    Sample.Sorted sorted = sample(text).sorted(columns, Long.MAX_VALUE, 100);
+    assertThat(sorted.bad()).isEmpty();
+    assertThat(sorted.good().array()).isEqualTo(sample(text).rows(columns));
+  }
+
+  @Test
+  void aMalformedFirstRowIsNamed() {
+    assertThatThrownBy(() -> sample("id,note\n1,\"a\"b\n2,c\n").inferred())
+        .hasMessageContaining("line 2: malformed CSV");
+  }
+
+  @Test
+  void aStrayQuoteOnALaterLineProvesNoEscapes() throws IOException {
+    byte[] text = "id,note\n1,\"C:\\\"\n2,disk 5\"\n3,x\n".getBytes(UTF_8);
+    assertThatThrownBy(
+            () -> new Sample(folder, text, ReadOptions.NONE).rows("id long, note string"))
+        .hasMessageContaining("--quoting csv or --quoting backslash");
+  }
+
+  @Test
   void nothingWithinATornRowIsARow() throws IOException {
     String first = "{\"id\":1}\n{\"id\":2}\n";
     Sample torn = sample(first + "{\n  \"id\": 3, \"stops\": [\n    {\"id\": 78}\n{\"id\":4}\n");
@@ -66,6 +90,17 @@ class NoGuessChangesRowsTest {
         .hasMessageContaining("line 3002: this looks like another header");
     assertThatThrownBy(() -> joined.sorted(columns, Long.MAX_VALUE, 10))
         .hasMessageContaining("another header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0,1", "2023,2024", "inf,NaN"})
+  void aRepeatedHeaderIsNoRowEvenIfItsNamesFitTheColumns(String header) throws IOException {
+    String columns = "`" + header.replace(",", "` double, `") + "` double";
+    String part = header + "\n" + "0.5,1.5\n".repeat(3000);
+    Sample joined =
+        new Sample(folder, (part + part).getBytes(UTF_8), ReadOptions.NONE.with("header", true));
+    assertThatThrownBy(() -> joined.rows(columns))
+        .hasMessageContaining("line 3002: this repeats the header");
   }
 
   @Test

@@ -105,13 +105,16 @@ final class BackslashEscapes extends BlockStream {
       throws IOException {
     Quotes standard = new Quotes(syntax, false);
     Quotes spark = new Quotes(syntax, true);
+    // Spark's reading may have run on over a line end, into a row with a stray quote of its own.
+    boolean ranOn = false;
     // The block after a proof is read too, since a stray quote is only a hint.
     for (int afterProof = 0;
         !spark.broken && afterProof < 2;
         afterProof += standard.broken ? 1 : 0) {
       byte[] block = text.readNBytes(BLOCK_BYTES);
       for (byte b : block) {
-        standard.broken |= b == '"' && standard.state == State.BARE && spark.isOpen();
+        ranOn = spark.isOpen() && (ranOn || ((b == '\n' || b == '\r') && !standard.isOpen()));
+        standard.broken |= b == '"' && standard.state == State.BARE && spark.isOpen() && !ranOn;
         standard.take(b);
         spark.take(b);
       }

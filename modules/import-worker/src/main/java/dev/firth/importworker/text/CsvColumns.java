@@ -77,7 +77,10 @@ final class CsvColumns {
     for (int record = 0; record < batch.records(); record++) {
       int cell = batch.firstCell(record);
       int end = batch.firstCell(record + 1);
-      if (end - cell != columns.length || mayBeHeader(cell, end) || startsWithMark(cell)) {
+      if (end - cell != columns.length
+          || mayRepeatHeader(end - 1)
+          || mayBeOtherHeader(cell, end)
+          || startsWithMark(cell)) {
         return false;
       }
       while (batch.length(cell) == 0 || (text[batch.start(cell)] & 0xFF) <= ' ') {
@@ -101,8 +104,16 @@ final class CsvColumns {
         && batch.text().getPrefix(batch.start(cell), 3) == BYTE_ORDER_MARK;
   }
 
-  /** A column of any other type than text refuses a name by itself. */
-  private boolean mayBeHeader(int first, int end) {
+  /** Names such as 0, 1, 2 fit columns of numbers too. */
+  private boolean mayRepeatHeader(int lastCell) {
+    int length = batch.length(lastCell);
+    return rows.header().mayEndWithCellOf(length)
+        && rows.header().hasCell(columns.length - 1, batch.chars(lastCell), 0, length)
+        && rows.header()
+            .hasCell(columns.length - 2, batch.chars(lastCell - 1), 0, batch.length(lastCell - 1));
+  }
+
+  private boolean mayBeOtherHeader(int first, int end) {
     int names = 0;
     for (int cell = first; rows.header().allText && cell < end; cell++) {
       int length = batch.length(cell);

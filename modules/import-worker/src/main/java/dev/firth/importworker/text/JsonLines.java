@@ -33,9 +33,7 @@ final class JsonLines {
 
   @Nullable String next() throws IOException {
     String first = line();
-    if (first == null
-        || !first.stripLeading().startsWith("{")
-        || first.stripTrailing().endsWith("}")) {
+    if (first == null || !first.stripLeading().startsWith("{") || seemsWhole(first)) {
       return first;
     }
     List<String> lines = new ArrayList<>(List.of(first));
@@ -51,6 +49,16 @@ final class JsonLines {
       }
     }
     return String.join("\n", lines);
+  }
+
+  /** A line may also end with an object that lies within its row. */
+  private static boolean seemsWhole(String line) {
+    int open = 0;
+    for (int i = 0; i < line.length(); i++) {
+      char c = line.charAt(i);
+      open += c == '{' ? 1 : c == '}' ? -1 : 0;
+    }
+    return open <= 0 && line.stripTrailing().endsWith("}");
   }
 
   private @Nullable String line() throws IOException {

@@ -52,6 +52,11 @@ final class RepeatedHeader {
                     byteOrderMark.length)));
   }
 
+  /** A quick test that rules out most records. */
+  boolean mayEndWithCellOf(int length) {
+    return names.length > 0 && names[names.length - 1].length == length;
+  }
+
   /** A quick test that rules out most cells. */
   boolean mayBeName(int first, int length) {
     return (lengths[first & 31] >>> length & 1) != 0;
