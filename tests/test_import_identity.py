@@ -110,3 +110,14 @@ def test_a_link_under_other_folder_values_is_never_left_out_in_silence(
         done = cluster.firth("import", table, str(place), "--new-files", check=False)
         assert done.returncode == 1
         assert "day=2" in done.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the name alone stops the job")
+def test_new_rows_load_under_the_name_of_an_unpacked_file(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    (packed := tmp_path / "log.csv.gz").write_bytes(gzip.compress(text(range(3))))
+    cluster.firth("import", table, str(tmp_path), "--new-files")
+    packed.unlink()
+    (tmp_path / "log.csv").write_bytes(text(range(3, 6)))
+    cluster.firth("import", table, str(tmp_path), "--new-files")

@@ -50,8 +50,7 @@ record NewFiles(FirthClient client, Readers readers, Job job) {
     return fresh.stream()
         .map(
             one -> {
-              List<String> own = new ArrayList<>(moved.apply(one));
-              one.remembered().reversed().stream().limit(1).forEach(own::add);
+              List<String> own = new ArrayList<>(withContent(moved.apply(one), one));
               one.marks().stream().limit(1).map(turns::get).forEach(own::add);
               return one.knownBy(List.copyOf(own));
             })
@@ -68,7 +67,15 @@ record NewFiles(FirthClient client, Readers readers, Job job) {
     } else if (job.load().mode() == Load.Mode.PLAIN && !job.load().allowCopies()) {
       new Repeats(job.table(), readers, _ -> Set.of(), "--allow-copies").requireNone(prints);
     }
-    return prints.stream().map(one -> one.knownBy(one.moved(false))).toList();
+    boolean once = job.load().mode() == Load.Mode.PLAIN && !job.load().allowCopies();
+    return prints.stream()
+        .map(one -> one.knownBy(once ? withContent(one.moved(false), one) : one.moved(false)))
+        .toList();
+  }
+
+  /** By this alias the commit finds a copy that was loaded after the plan. */
+  private static List<String> withContent(List<String> aliases, Fingerprint file) {
+    return Stream.concat(aliases.stream(), file.remembered().reversed().stream().limit(1)).toList();
   }
 
   private Repeats repeats() {

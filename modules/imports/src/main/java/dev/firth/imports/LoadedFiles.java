@@ -184,8 +184,23 @@ final class LoadedFiles {
                       head.imported(),
                       new FileRecords(loop, storage, open.mark().table()),
                       FileRecords.emptyAt(head.imported()))
-                  : withRecord(head, use);
+                  : (once ? refuseSent(plan, planned, head) : Futures.done())
+                      .thenCompose(_ -> withRecord(head, use));
             });
+  }
+
+  /**
+   * A file may have been sent as writes since the plan. Their notes are not swapped with the head.
+   */
+  private CompletableFuture<Void> refuseSent(Plan plan, PlannedFiles planned, Target head) {
+    if (!(head.table() instanceof Definition table)
+        || StreamRules.buckets(table.properties()) == 0) {
+      return Futures.done();
+    }
+    return planned
+        .anyIn(new SentFiles(storage, table.ref().uuid()))
+        .thenCompose(
+            sent -> sent ? failedFuture(alreadyHad(plan, 0, List.of(), true)) : Futures.done());
   }
 
   /** Deletes the table's earlier records, and those of commits that lost. */

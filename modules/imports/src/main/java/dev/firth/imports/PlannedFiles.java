@@ -123,6 +123,28 @@ final class PlannedFiles {
                 .toList());
   }
 
+  /** Whether any of the aliases that refuse a commit has been sent as a streaming write. */
+  CompletableFuture<Boolean> anyIn(SentFiles sent) {
+    CompletableFuture<Boolean> any = completedFuture(false);
+    for (int i = 0; inputs != null && !aliases.isEmpty() && i < inputs.allPages().size(); i++) {
+      int page = i;
+      PinnedInputs from = inputs;
+      any =
+          any.thenCompose(
+              found ->
+                  found
+                      ? completedFuture(true)
+                      : parse(
+                              from,
+                              page,
+                              files ->
+                                  files.stream().flatMap(file -> file.aliases().stream()).toList())
+                          .thenCompose(sent::find)
+                          .thenApply(had -> !had.isEmpty()));
+    }
+    return any;
+  }
+
   private CompletableFuture<Void> add(
       PinnedInputs from, int page, UnaryOperator<List<SourceFile>> remembered) {
     return parse(from, page, remembered.andThen(Page::of))

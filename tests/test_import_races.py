@@ -1,0 +1,25 @@
+"""An import commits no file whose rows have reached its table since it was planned."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from dev_cluster import DevCluster
+
+
+@pytest.mark.parametrize("mode", [[], ["--new-files"]])
+@pytest.mark.parametrize("rival", ["import", "write"])
+def test_a_copy_that_is_loaded_after_the_plan_stops_the_commit(
+    cluster: DevCluster, table: str, tmp_path: Path, mode: list[str], rival: str
+) -> None:
+    cluster.firth("table", "create", table, "robot string, n long", "--key=robot")
+    planned, copy = tmp_path / "planned.csv", tmp_path / "copy.csv"
+    for file in planned, copy:
+        file.write_text("robot,n\nr1,1\nr2,2\n")
+    os.utime(copy, (1e9, 1e9))
+    job = cluster.firth("import", "plan", table, str(planned), "--parts=1", *mode).stdout.strip()
+    cluster.firth("import", "work", job)
+    cluster.firth(rival, table, str(copy))
+    assert "has already had" in cluster.firth("import", "commit", job, check=False).stderr
+    assert cluster.read(table, 2).num_rows == 2
