@@ -7,6 +7,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from pyiceberg.types import LongType
 
 from dev_cluster import FIRTH, DevCluster, clean_environment
 
@@ -108,6 +109,60 @@ def test_files_without_a_header_keep_the_places_of_empty_fields(
         "b": [None, None, 17, None],
         "km": [1, 2, None, 4],
     }
+
+
+def test_an_empty_field_keeps_its_place_when_the_table_is_altered(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    def load(text: str) -> None:
+        (tmp_path / f"{text[0]}.csv").write_text(text)
+        cluster.firth("import", table, str(tmp_path), "--new-files", "--no-header")
+
+    load("0,,,1\n")
+    cluster.firth("table", "alter", table, "--rename=column_1=n", "--rename=column_4=km")
+    load("1,,,2\n")
+    cluster.firth("table", "alter", table, "--add=column_3 long")
+    load("2,,17,3\n")
+    cluster.firth("table", "alter", table, "--rename=column_3=b")
+    load("3,9,18,4\n")
+    assert cluster.read(table, 4).sort_by("n").to_pydict() == {
+        "n": [0, 1, 2, 3],
+        "column_2": [None, None, None, 9],
+        "b": [None, None, 17, 18],
+        "km": [1, 2, 3, 4],
+    }
+
+
+def test_a_column_out_of_its_fields_place_stops_files_without_a_header(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    (tmp_path / "0.csv").write_text("n,fault,km,note\n0,,1,\n")
+    cluster.firth("import", table, str(tmp_path), "--new-files")
+    with cluster.catalog().load_table(table).update_schema() as schema:
+        schema.add_column("fault", LongType())
+    (tmp_path / "1.csv").write_text("n,fault,km,note\n1,16,2,7\n")
+    cluster.firth("import", table, str(tmp_path), "--new-files")
+
+    (tmp_path / "2.csv").write_text("2,17,3,8\n")
+    nightly = "import", table, str(tmp_path), "--new-files", "--no-header"
+    assert "Column 'fault' is not where" in cluster.firth(*nightly, check=False).stderr
+    with cluster.catalog().load_table(table).update_schema() as schema:
+        schema.move_after("fault", "n")
+    cluster.firth(*nightly)
+    last = cluster.read(table, 3).sort_by("n").to_pylist()[-1]
+    assert last == {"n": 2, "fault": 17, "km": 3, "note": 8}
+
+
+def test_the_members_of_an_empty_field_may_get_values_one_by_one(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    for n, (x, y) in enumerate([(None, None), (1, None), (1, 2)]):
+        pose = {key: value for key, value in {"x": x, "y": y}.items() if value or n == 0}
+        (tmp_path / f"{n}.json").write_text(json.dumps({"n": n, "pose": pose, "path": [pose]}))
+        cluster.firth("import", table, str(tmp_path), "--new-files")
+    last = cluster.read(table, 3).sort_by("n").to_pylist()[-1]
+    assert last == {"n": 2, "pose": pose, "path": [pose]}
+    assert "firth.empty-fields" not in cluster.catalog().load_table(table).properties
 
 
 def test_any_file_of_a_night_may_have_the_first_fractions(

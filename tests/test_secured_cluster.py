@@ -348,3 +348,25 @@ def test_a_follower_fails_only_if_its_next_token_is_refused_too(secured: Secured
         with pytest.raises(firth.FirthError) as raised:
             follower.poll(1)
         assert raised.value.code == "unauthenticated"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="adding a column needs admin")
+def test_a_token_for_imports_loads_the_first_values_of_an_empty_field(
+    secured: Secured, tmp_path: Path
+) -> None:
+    access = "--tls-ca", secured.certificate, "--token", secured.token("read,import")
+    for night, fault in enumerate(["", "motor"]):
+        (tmp_path / f"{night}.csv").write_text(f"n,fault\n{night},{fault}\n")
+        secured.cluster.firth("import", "nightly.faults", str(tmp_path), "--new-files", *access)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot see the empty fields")
+def test_a_token_for_writes_sends_rows_that_end_in_a_delimiter(
+    secured: Secured, tmp_path: Path
+) -> None:
+    access = "--tls-ca", secured.certificate, "--token"
+    create = "table", "create", "logs.counts", "robot string, n long", "--key=robot"
+    secured.cluster.firth(*create, *access, secured.token("admin"))
+    (file := tmp_path / "counts.csv").write_text("r1,3,\n")
+    write = "write", "logs.counts", str(file), "--no-header"
+    secured.cluster.firth(*write, *access, secured.token("write"))

@@ -6,6 +6,7 @@ import dev.firth.cli.table.TableSummary;
 import dev.firth.cli.table.TableView;
 import dev.firth.client.Catalog;
 import dev.firth.client.FirthClient;
+import dev.firth.importworker.EmptyFields;
 import dev.firth.importworker.schema.Partitioning;
 import dev.firth.rows.KafkaColumns;
 import dev.firth.rows.StreamLayout;
@@ -239,6 +240,7 @@ final class TableCommand {
       renamed.forEach(schema::renameColumn);
       relaxed.forEach(schema::makeColumnOptional);
       dropped.forEach(schema::deleteColumn);
+      EmptyFields.keepPlaces(changes.table(), schema, dropped);
       schema.commit();
       UpdateProperties properties = changes.updateProperties();
       all.forEach(properties::set);

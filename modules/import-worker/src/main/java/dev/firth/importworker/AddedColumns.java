@@ -103,14 +103,16 @@ final class AddedColumns {
     Type extra = inference.beyond(row, this::beyond, awaited, others, files);
     EmptyFields all = empty.and(extra, columns);
     if (Widening.filled(extra).equals(NOTHING)) {
-      table.set(EmptyFields.PROPERTY, all.property());
+      remember(all);
       return !all.equals(empty);
     }
     Schema typed = inference.finish(extra);
     Type noted = Units.of(typed, files, readers).notedIn(typed).asStruct();
     try {
       table.update(schema -> change(schema, row, noted));
-      table.update(this::keepPlaces);
+      table.update(
+          schema ->
+              empty.keepPlaces(schema, existing.schema(), EmptyFields.columnsOf(table.schema())));
     } catch (ValidationException | IllegalArgumentException clash) {
       throw refusal(ErrorCode.INVALID, clash.getMessage());
     }
@@ -124,26 +126,15 @@ final class AddedColumns {
       table.noteNewColumnsAsInferred();
     }
     EmptyFields left = all.without(table.schema());
-    table.set(EmptyFields.PROPERTY, left.property());
+    remember(left);
     // A type is for good, so files that will not load must not choose it.
     readers.with(left.tell(readers.options(), table.schema())).tryOut(files, table.schema());
     return true;
   }
 
-  /** A field that was empty gets its column where its rows have it, for files without a header. */
-  private void keepPlaces(UpdateSchema schema) {
-    List<String> columns = EmptyFields.columnsOf(table.schema());
-    String before = null;
-    for (String field : empty.among(EmptyFields.columnsOf(existing.schema()))) {
-      int at = ColumnNames.indexOf(columns, field);
-      if (at >= 0 && empty.has(field)) {
-        var _ =
-            before == null
-                ? schema.moveFirst(columns.get(at))
-                : schema.moveAfter(columns.get(at), before);
-      }
-      before = at < 0 ? before : columns.get(at);
-    }
+  private void remember(EmptyFields fields) {
+    table.set(
+        EmptyFields.PROPERTY, existing.listedFields().keptWith(fields, table.schema()).property());
   }
 
   private Type beyond(Type shown, boolean declared) {

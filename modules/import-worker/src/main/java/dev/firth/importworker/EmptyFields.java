@@ -7,14 +7,20 @@ import dev.firth.importworker.schema.ColumnNames;
 import dev.firth.importworker.schema.Member;
 import dev.firth.importworker.schema.Widening;
 import dev.firth.importworker.text.ReadOptions;
+import dev.firth.rowformat.Field;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Json;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param after for each field's path, the field before it in a row: "" for a row's first, and null
  *     for one within a column
  */
-record EmptyFields(Map<String, @Nullable String> after) {
+public record EmptyFields(Map<String, @Nullable String> after) {
   static final String PROPERTY = "firth.empty-fields";
 
   static EmptyFields parse(String property) {
@@ -35,6 +41,74 @@ record EmptyFields(Map<String, @Nullable String> after) {
     Json.read((property.isBlank() ? "{}" : property).getBytes(UTF_8), JsonNode.class)
         .forEachEntry((path, before) -> after.put(path, before.textValue()));
     return new EmptyFields(after);
+  }
+
+  /** All that a table's property lists, with a column or not, under the columns' present names. */
+  static EmptyFields parse(String property, Field row) {
+    UnaryOperator<String> now =
+        name -> {
+          int at = ColumnNames.indexOf(row, name);
+          return at < 0 || name.isEmpty() ? name : row.children[at].name;
+        };
+    Map<String, @Nullable String> after = new LinkedHashMap<>();
+    parse(property)
+        .after
+        .forEach(
+            (path, before) ->
+                after.put(
+                    before == null ? path : now.apply(path),
+                    before == null ? null : now.apply(before)));
+    return new EmptyFields(after);
+  }
+
+  /** Puts the columns that a change of a table adds for its empty fields in their places. */
+  public static void keepPlaces(Table table, UpdateSchema change, List<String> dropped) {
+    Schema schema = table.schema();
+    Field row =
+        Field.row(
+            schema.columns(), PartitionSpec.unpartitioned(), List.copyOf(table.schemas().values()));
+    List<String> columns = new ArrayList<>(columnsOf(schema));
+    columns.removeAll(dropped);
+    change.apply().columns().stream()
+        .filter(column -> schema.findField(column.fieldId()) == null)
+        .forEach(column -> columns.add(column.name()));
+    parse(table.properties().getOrDefault(PROPERTY, ""), row)
+        .without(schema)
+        .keepPlaces(change, schema, columns);
+  }
+
+  /** A field gets its column where its rows have it, for files without a header. */
+  void keepPlaces(UpdateSchema change, Schema earlier, List<String> columns) {
+    String before = null;
+    for (String field : among(columnsOf(earlier))) {
+      int at = ColumnNames.indexOf(columns, field);
+      if (at >= 0 && has(field)) {
+        var _ =
+            before == null
+                ? change.moveFirst(columns.get(at))
+                : change.moveAfter(columns.get(at), before);
+      }
+      before = at < 0 ? before : columns.get(at);
+    }
+  }
+
+  /** A field whose column is not in its place, as when a write or an engine has added it last. */
+  Optional<String> misplaced(Schema table) {
+    List<String> columns = columnsOf(table);
+    List<String> order = among(columns.stream().filter(name -> !after.containsKey(name)).toList());
+    order.retainAll(columns);
+    List<String> actual = columns.stream().filter(order::contains).toList();
+    return order.stream()
+        .filter(name -> after.containsKey(name) && order.indexOf(name) != actual.indexOf(name))
+        .findFirst();
+  }
+
+  /** What a table is to remember beside the new ones: all of these, while one is misplaced. */
+  EmptyFields keptWith(EmptyFields others, Schema table) {
+    Map<String, @Nullable String> kept = new LinkedHashMap<>();
+    misplaced(table).ifPresent(_ -> kept.putAll(after));
+    kept.putAll(others.after);
+    return new EmptyFields(kept);
   }
 
   String property() {
@@ -64,6 +138,9 @@ record EmptyFields(Map<String, @Nullable String> after) {
       if (one.isEmpty() && !has(one.path())) {
         int at = order.indexOf(one.path());
         all.after.put(one.path(), at < 0 ? null : at == 0 ? "" : order.get(at - 1));
+      }
+      if (one.isEmpty()) {
+        one.structMembers().forEach(inner -> all.after.putIfAbsent(inner.path(), null));
       }
     }
     return all;

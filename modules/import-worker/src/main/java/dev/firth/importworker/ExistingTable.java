@@ -56,11 +56,23 @@ record ExistingTable(String name, JsonNode metadata) {
   }
 
   EmptyFields emptyFields() {
-    return EmptyFields.parse(property(EmptyFields.PROPERTY)).without(schema());
+    return listedFields().without(schema());
+  }
+
+  /** Also those that have got a column in another way than by a job. */
+  EmptyFields listedFields() {
+    return EmptyFields.parse(property(EmptyFields.PROPERTY), row());
   }
 
   /** Adds what readers must know of the table beyond its columns. */
   ReadOptions tell(ReadOptions options) {
+    if (options.noHeader()
+        && listedFields().misplaced(schema()).orElse(null) instanceof String column) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          "Column '%s' is not where the earlier files of table %s had that field, so the cells of files without a header could be in either order. Give the files a header, or move the column there with an engine. If the cells are in the table's order, run 'firth table alter' with --unset %s"
+              .formatted(column, name, EmptyFields.PROPERTY));
+    }
     return emptyFields()
         .tell(options, schema())
         .withFormerNames(row())

@@ -25,13 +25,24 @@ public record Member(String column, String path, NestedField field) {
     return Widening.filled(type()).equals(Widening.NOTHING);
   }
 
+  /** The members of structs at any depth within it, even if it is empty. */
+  public Stream<Member> structMembers() {
+    return inner()
+        .flatMap(
+            one ->
+                type().isStructType()
+                    ? Stream.concat(Stream.of(one), one.structMembers())
+                    : one.structMembers());
+  }
+
   private Stream<Member> andInner() {
     return isEmpty()
         ? Stream.of(this)
-        : Stream.concat(
-            Stream.of(this),
-            fields(type())
-                .flatMap(one -> new Member(column, path + "." + one.name(), one).andInner()));
+        : Stream.concat(Stream.of(this), inner().flatMap(Member::andInner));
+  }
+
+  private Stream<Member> inner() {
+    return fields(type()).map(one -> new Member(column, path + "." + one.name(), one));
   }
 
   private static Stream<NestedField> fields(Type type) {
