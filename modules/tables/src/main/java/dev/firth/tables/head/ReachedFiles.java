@@ -96,6 +96,11 @@ final class ReachedFiles {
                             if (Futures.cause(error) instanceof Error fatal) {
                               throw fatal;
                             }
+                            // Nor is a refusal of a change for what the file holds.
+                            if (Futures.cause(error) instanceof FirthException refusal
+                                && refusal.code() == ErrorCode.CONFLICT) {
+                              throw refusal;
+                            }
                             throw DamagedException.from(key, Futures.cause(error));
                           }));
         });
