@@ -13,6 +13,8 @@
 
 **Fix:** in a group of over 8,388,608 levels, each `DecodedColumn` holds at most 4,096 of them, and reads its pages a second time as they are used. Followers, merges and erasure's copies share this. A merge also bounds its own pages, dictionaries and chunks, and takes no narrow file that would gain too many nulls. What would still take over 60% of the heap is refused by name: a follower gets `too_large`, an erasure an obstacle, and compaction leaves the file alone.
 
+The file of the find, as 0.6.0 wrote it, was followed and merged by a node of 1200m.
+
 Imports' and engines' files, and latest rows, were already read a page at a time, and are unchanged.
 
 ## What the property test found next

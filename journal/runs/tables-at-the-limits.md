@@ -19,7 +19,7 @@ Small flushes of frames were about 7% slower both times, which is 7 µs for each
 
 ## Seeds
 
-`ExtremeTablesTest` ran about 170 seeds while the code was being fixed, and [six of them failed](../bugs/sparse-rows-killed-their-readers.md#what-the-property-test-found-next). A seed takes 2 to 200 s. One of 250 lists spent over three minutes in its merges, which move the rows of such columns one at a time.
+`ExtremeTablesTest` ran about 205 seeds, most while the code was being fixed, and [six of them failed](../bugs/sparse-rows-killed-their-readers.md#what-the-property-test-found-next). The 58 that ran after the last of those fixes all passed. `test_extreme_tables.py` ran only seeds 0 to 3. On 0.6.0, seeds 0 to 2 fail. A seed takes 2 to 200 s. One of 250 lists spent over three minutes in its merges, which move the rows of such columns one at a time.
 
     bin/test java ExtremeTablesTest -Dfrom=200 -Dseeds=100
     EXTREME_SEEDS=3-40 bin/test python tests/test_extreme_tables.py
