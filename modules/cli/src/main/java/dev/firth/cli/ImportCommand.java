@@ -12,6 +12,7 @@ import dev.firth.runtime.Json;
 import dev.firth.wire.BadRow;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -183,7 +184,8 @@ final class ImportCommand implements Callable<Integer> {
   @Command(description = "Lists the imports that are open, or were closed within about a day.")
   void list(@Mixin NodeOptions node, @Mixin Output out) throws IOException {
     try (FirthClient client = FirthClient.connect(node.settings())) {
-      JsonNode listing = client.api().get("/api/imports?limit=9999");
+      JsonNode listing =
+          client.api().call("GET", "/api/imports?limit=9999", null, Duration.ofMinutes(1));
       JsonNode imports = listing.path("imports");
       out.print(
           listing,

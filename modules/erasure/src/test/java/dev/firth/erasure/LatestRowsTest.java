@@ -554,7 +554,8 @@ class LatestRowsTest {
 
     assertThat(answers).allMatch(answer -> answer.status() == 200);
     // Arrays are equal only to themselves.
-    assertThat(answers.stream().map(ApiResponse::body).distinct().count()).isLessThan(3);
+    assertThat(answers.stream().map(one -> one.parts().getFirst().array()).distinct().count())
+        .isLessThan(3);
   }
 
   private void begin(String column, String... properties) {

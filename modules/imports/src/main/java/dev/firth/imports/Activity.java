@@ -14,7 +14,7 @@ final class Activity {
   /** A part that is read but not yet reported is not quite done. */
   private static final double UNREPORTED = 0.99;
 
-  private final Progress progress;
+  private final Tally tally;
   private final Notes.Summary notes;
   private final long nowMs;
   private final int missing;
@@ -22,13 +22,13 @@ final class Activity {
   /** When the import was planned, and then when each part was won. */
   private final List<Long> stepsMs = new ArrayList<>();
 
-  Activity(Progress progress, Notes.Summary notes, long nowMs) {
-    this.progress = progress;
+  Activity(Tally tally, Notes.Summary notes, long nowMs) {
+    this.tally = tally;
     this.notes = notes;
     this.nowMs = nowMs;
-    this.missing = progress.missing().size();
-    stepsMs.add(progress.plan().createdMs());
-    progress.wonMs().stream().sorted().forEach(stepsMs::add);
+    this.missing = tally.missing().size();
+    stepsMs.add(tally.plan().createdMs());
+    tally.parts().values().stream().map(Tally.Count::wonMs).sorted().forEach(stepsMs::add);
   }
 
   ObjectNode addTo(ObjectNode status, boolean open) {
@@ -37,7 +37,7 @@ final class Activity {
     double left = missing - (running ? Math.min(notes.partsUnderWay(), missing * UNREPORTED) : 0);
     double perSecond = notes.workers() > 0 ? notes.partsPerSecond() : recentPartsPerSecond();
     status
-        .put("progress", Math.floor(1e4 * (1 - left / progress.plan().request().parts())) / 1e4)
+        .put("progress", Math.floor(1e4 * (1 - left / tally.plan().request().parts())) / 1e4)
         .put("activity", activity)
         .put("workers", open ? notes.workers() : 0)
         .put("active_at", time(activeMs()))

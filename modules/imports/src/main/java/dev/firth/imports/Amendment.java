@@ -47,7 +47,7 @@ record Amendment(int format, @Nullable PinnedInputs inputs, long maxBadRows) imp
           "part %d was done from an input that has since been amended. Abort it"
               .formatted(outdated.get()));
     }
-    long badRows = progress.sum(PartRecord::badRows);
+    long badRows = progress.tally().sum(Tally.Count::badRows);
     if (badRows > maxBadRows) {
       throw ImportRules.conflict(
           id,

@@ -6,6 +6,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
+import dev.firth.runtime.api.ApiRequest;
 import dev.firth.store.Checksums;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Storage;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /** Keeps the rows that attempts set aside, until an abort or a purge of the table. */
 final class BadRowLists {
@@ -96,7 +96,7 @@ final class BadRowLists {
   }
 
   /** Those of the attempt that won the part. */
-  CompletableFuture<List<BadRow>> get(Standing now, int part, BooleanSupplier abandoned) {
+  CompletableFuture<List<BadRow>> get(Standing now, int part, ApiRequest request) {
     if (now.is(State.ABORTED)) {
       throw now.closed();
     }
@@ -109,14 +109,12 @@ final class BadRowLists {
                 return completedFuture(List.of());
               }
               String key = key(now, part, won.get().attempt(), won.get().badRows());
-              return reads.run(1, () -> read(key, abandoned));
+              return reads.run(1, () -> read(key, request));
             });
   }
 
-  private CompletableFuture<List<BadRow>> read(String key, BooleanSupplier abandoned) {
-    if (abandoned.getAsBoolean()) {
-      throw new FirthException(ErrorCode.UNAVAILABLE, "The client has hung up");
-    }
+  private CompletableFuture<List<BadRow>> read(String key, ApiRequest request) {
+    request.requireAwaited();
     return storage
         .find(key)
         .thenApply(found -> found.orElseThrow(() -> DamagedException.missing(key)))

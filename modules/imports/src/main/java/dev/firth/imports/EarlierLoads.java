@@ -8,6 +8,7 @@ import dev.firth.imports.loaded.FileRecords;
 import dev.firth.imports.loaded.HashedFiles;
 import dev.firth.imports.loaded.SourceFile;
 import dev.firth.runtime.Batched;
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.Loop;
 import dev.firth.tables.ImportTables.Imported;
 import dev.firth.tables.ImportTables.Mark;
@@ -20,16 +21,28 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a table's record of loaded files from its imports' outcomes and plans. That is needed
  * after a rollback, and for releases up to 0.3.0, which kept no record.
  */
 final class EarlierLoads {
+  private static final int LARGE_INPUT_BYTES = 256 << 10;
+
   private record Committed(String id, long version) {}
+
+  private record Load(Plan plan, @Nullable PinnedInputs inputs, boolean followedLinks) {
+    /** Whether its files are so many that no other such import's may be held beside them. */
+    boolean isLarge() {
+      return inputs != null && inputs.commas().getLast() > LARGE_INPUT_BYTES;
+    }
+  }
 
   private record Wanted(UUID table, Imported imported) {}
 
@@ -99,27 +112,52 @@ final class EarlierLoads {
           "Table %s was rolled back, and %s lacks %d of its imports, so its loaded files are not known. Restore those objects, or import with --replace"
               .formatted(head.name(), Records.OUTCOMES, -uncounted));
     }
+    List<Committed> counted =
+        all.stream()
+            .filter(one -> imported.undone().stream().noneMatch(it -> it.contains(one.version())))
+            .toList();
+    Set<Committed> ofOldReleases = Set.copyOf(all.subList(0, (int) Math.max(0, uncounted)));
     FileRecord empty = FileRecords.emptyAt(imported);
     CompletableFuture<FileRecord> record = completedFuture(empty);
-    for (int i = 0; i < all.size(); i++) {
-      Committed one = all.get(i);
-      boolean followedLinks = i >= uncounted;
-      if (imported.undone().stream().noneMatch(range -> range.contains(one.version()))) {
-        record =
-            record.thenCompose(
-                soFar ->
-                    records
-                        .findPlanWarily(one.id(), true)
-                        .thenApply(Optional::orElseThrow)
-                        .thenCompose(
-                            plan ->
-                                filesOf(plan, followedLinks)
-                                    .thenCompose(
-                                        files ->
-                                            stored.add(forgets(plan) ? empty : soFar, files))));
-      }
+    for (List<Committed> wave :
+        counted.stream().gather(Gatherers.windowFixed(Batched.RECORDS)).toList()) {
+      record =
+          record.thenCompose(
+              soFar ->
+                  Futures.map(wave, one -> load(one.id(), !ofOldReleases.contains(one)))
+                      .thenCompose(loads -> add(loads, soFar, empty, stored)));
     }
     return record;
+  }
+
+  private CompletableFuture<Load> load(String id, boolean followedLinks) {
+    return records
+        .findPlanWarily(id, true)
+        .thenApply(Optional::orElseThrow)
+        .thenCompose(
+            plan ->
+                amendments
+                    .read(plan)
+                    .thenApply(
+                        amendment -> new Load(plan, amendment.inputsOf(plan), followedLinks)));
+  }
+
+  /** Stores one run for each stretch of ordinary imports, as a run takes three trips. */
+  private CompletableFuture<FileRecord> add(
+      List<Load> loads, FileRecord soFar, FileRecord empty, FileRecords stored) {
+    if (loads.isEmpty()) {
+      return completedFuture(soFar);
+    }
+    Load first = loads.getFirst();
+    List<Load> stretch =
+        Stream.concat(
+                Stream.of(first),
+                loads.stream().skip(1).takeWhile(next -> !forgets(next.plan()) && !next.isLarge()))
+            .toList();
+    return Batched.map(stretch, Batched.FILES, this::filesOf)
+        .thenApply(files -> files.stream().reduce(HashedFiles.NONE, HashedFiles::followedBy))
+        .thenCompose(files -> stored.add(forgets(first.plan()) ? empty : soFar, files))
+        .thenCompose(next -> add(loads.subList(stretch.size(), loads.size()), next, empty, stored));
   }
 
   /** Nothing tells whether a release up to 0.4.0 rolled its replacement back. */
@@ -157,17 +195,10 @@ final class EarlierLoads {
         : Stream.empty();
   }
 
-  private CompletableFuture<HashedFiles> filesOf(Plan plan, boolean followedLinks) {
-    return amendments
-        .read(plan)
-        .thenCompose(
-            amendment ->
-                PlannedFiles.read(
-                    loop,
-                    pages,
-                    amendment.inputsOf(plan),
-                    files -> followedLinks ? files : withAnyPaths(files)))
-        .thenApply(files -> files.recorded(plan.request()));
+  private CompletableFuture<HashedFiles> filesOf(Load load) {
+    return PlannedFiles.read(
+            loop, pages, load.inputs(), files -> load.followedLinks() ? files : withAnyPaths(files))
+        .thenApply(files -> files.recorded(load.plan().request()));
   }
 
   private static List<SourceFile> withAnyPaths(List<SourceFile> files) {

@@ -51,6 +51,7 @@ final class ImportsApi implements ApiHandler {
   private final Amendments amendments;
   private final BadRowLists badRows;
   private final Status status;
+  private final Tallies tallies;
   private final Listing listing;
 
   /** The bodies of waiting reports may take about half of a node's room for all bodies. */
@@ -77,7 +78,8 @@ final class ImportsApi implements ApiHandler {
     this.badRows = new BadRowLists(loop, storage, records);
     this.notes = new Notes(loop, storage);
     this.status = new Status(loop, notes);
-    this.listing = new Listing(records, lifecycle, status, amendments, open);
+    this.tallies = new Tallies(records);
+    this.listing = new Listing(records, tallies, lifecycle, status, amendments, open);
   }
 
   @Override
@@ -97,7 +99,7 @@ final class ImportsApi implements ApiHandler {
   private CompletableFuture<? extends JsonNode> route(String route, ApiRequest request) {
     List<String> path = request.path();
     return switch (route) {
-      case "GET /" -> listing.list(request.access(), limit(request));
+      case "GET /" -> listing.list(request, limit(request));
       case "PUT /*" -> open(request);
       case "GET /*" -> status(request);
       case "GET /*/inputs" -> onPlan(request, p -> inputs(p, request.query().get("page")));
@@ -199,9 +201,9 @@ final class ImportsApi implements ApiHandler {
 
   /** Parts are read after the state, so that a committed import is never shown with one missing. */
   private CompletableFuture<ObjectNode> withProgress(Standing now) {
-    return records
-        .progress(now.plan())
-        .thenCompose(progress -> status.withActivity(Status.full(now, progress), now, progress));
+    return tallies
+        .of(now.plan())
+        .thenCompose(tally -> status.withActivity(Status.full(now, tally), now, tally));
   }
 
   private CompletableFuture<ObjectNode> commit(Plan plan, ImportCommits.Options options) {
@@ -215,15 +217,15 @@ final class ImportsApi implements ApiHandler {
                     .thenApply(closed -> closed.require(State.COMMITTED))
                     .thenCompose(
                         committed ->
-                            progress.missing().isEmpty()
-                                ? completedFuture(Status.full(committed, progress))
+                            progress.tally().missing().isEmpty()
+                                ? completedFuture(Status.full(committed, progress.tally()))
                                 : withProgress(committed)));
   }
 
   /** A commit that only comes too early is no failure. */
   private CompletableFuture<Standing> commit(
       Standing now, Progress progress, ImportCommits.Options options) {
-    return progress.missing().isEmpty()
+    return progress.tally().missing().isEmpty()
         ? notes.noting(
             now.plan(), null, ErrorCode.CONFLICT, () -> lifecycle.commit(now, progress, options))
         : lifecycle.commit(now, progress, options);
@@ -273,7 +275,7 @@ final class ImportsApi implements ApiHandler {
                     (open, progress) ->
                         amendments
                             .apply(progress, change)
-                            .thenApply(_ -> Status.full(open, progress))));
+                            .thenApply(_ -> Status.full(open, progress.tally()))));
   }
 
   private CompletableFuture<ObjectNode> putBadRows(Plan plan, int part, ApiRequest request) {
@@ -287,7 +289,7 @@ final class ImportsApi implements ApiHandler {
   private CompletableFuture<ObjectNode> badRows(Plan plan, int part, ApiRequest request) {
     return lifecycle
         .standing(plan)
-        .thenCompose(now -> badRows.get(now, part, request.abandoned()))
+        .thenCompose(now -> badRows.get(now, part, request))
         .thenApply(rows -> Json.MAPPER.createObjectNode().putPOJO("rows", rows));
   }
 

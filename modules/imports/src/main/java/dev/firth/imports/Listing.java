@@ -8,7 +8,7 @@ import dev.firth.imports.Records.Pending;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.runtime.Json;
-import dev.firth.runtime.api.Access;
+import dev.firth.runtime.api.ApiRequest;
 import dev.firth.store.DamagedException;
 import dev.firth.tables.ImportTables.State;
 import java.util.ArrayList;
@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -26,6 +27,7 @@ final class Listing {
   private static final int READS = 64;
 
   private final Records records;
+  private final Tallies tallies;
   private final Lifecycle lifecycle;
   private final Status status;
   private final Amendments amendments;
@@ -34,6 +36,7 @@ final class Listing {
 
   Listing(
       Records records,
+      Tallies tallies,
       Lifecycle lifecycle,
       Status status,
       Amendments amendments,
@@ -42,17 +45,19 @@ final class Listing {
     this.amendments = amendments;
     this.status = status;
     this.records = records;
+    this.tallies = tallies;
     this.lifecycle = lifecycle;
   }
 
-  CompletableFuture<ObjectNode> list(Access access, int limit) {
+  CompletableFuture<ObjectNode> list(ApiRequest request, int limit) {
     return records
         .pending()
         .thenCompose(all -> open.among(all).thenApply(found -> inOrder(all, found)))
-        .thenCompose(ids -> visible(ids, access, limit + 1, new ArrayList<>()))
+        .thenCompose(ids -> visible(ids, request, limit + 1, new ArrayList<>()))
         .thenCompose(
             plans ->
-                Futures.map(plans.stream().limit(limit).toList(), p -> reads.run(1, () -> entry(p)))
+                Futures.map(
+                        plans.stream().limit(limit).toList(), p -> inTurn(request, () -> entry(p)))
                     .thenApply(
                         entries -> {
                           ObjectNode answer = Json.MAPPER.createObjectNode();
@@ -75,7 +80,7 @@ final class Listing {
 
   /** Reads plans, in order, until it has found enough that the caller may see. */
   private CompletableFuture<List<Plan>> visible(
-      List<String> ids, Access access, int enough, List<Plan> found) {
+      List<String> ids, ApiRequest request, int enough, List<Plan> found) {
     if (ids.isEmpty() || found.size() >= enough) {
       return completedFuture(found);
     }
@@ -83,8 +88,8 @@ final class Listing {
     return Futures.map(
             ids.subList(0, count),
             id ->
-                reads.run(
-                    1,
+                inTurn(
+                    request,
                     () ->
                         records
                             .findPlan(id)
@@ -94,10 +99,20 @@ final class Listing {
             plans -> {
               plans.stream()
                   .flatMap(Optional::stream)
-                  .filter(plan -> plan.visibleTo(access))
+                  .filter(plan -> plan.visibleTo(request.access()))
                   .forEach(found::add);
-              return visible(ids.subList(count, ids.size()), access, enough, found);
+              return visible(ids.subList(count, ids.size()), request, enough, found);
             });
+  }
+
+  /** A caller that gives up asks again, and must not then wait behind its own first call. */
+  private <T> CompletableFuture<T> inTurn(ApiRequest request, Supplier<CompletableFuture<T>> read) {
+    return reads.run(
+        1,
+        () -> {
+          request.requireAwaited();
+          return read.get();
+        });
   }
 
   private CompletableFuture<Optional<ObjectNode>> entry(Plan plan) {
@@ -123,16 +138,16 @@ final class Listing {
     return now.is(State.COMMITTED)
         ? badRows(now.plan())
             .thenApply(bad -> Optional.of(brief.putPOJO("missing", List.of()).put("bad_rows", bad)))
-        : records
-            .progress(now.plan())
+        : tallies
+            .of(now.plan())
             .thenCompose(
-                progress ->
+                tally ->
                     status.withActivity(
                         brief
-                            .putPOJO("missing", progress.missing())
-                            .put("bad_rows", progress.sum(PartRecord::badRows)),
+                            .putPOJO("missing", tally.missing())
+                            .put("bad_rows", tally.sum(Tally.Count::badRows)),
                         now,
-                        progress))
+                        tally))
             .thenApply(Optional::of);
   }
 
@@ -144,7 +159,7 @@ final class Listing {
             amendment ->
                 amendment.maxBadRows() == 0
                     ? completedFuture(0L)
-                    : records.progress(plan).thenApply(parts -> parts.sum(PartRecord::badRows)));
+                    : tallies.of(plan).thenApply(parts -> parts.sum(Tally.Count::badRows)));
   }
 
   private static <T> CompletableFuture<Optional<T>> none() {

@@ -104,9 +104,9 @@ final class Notes {
                     : failedFuture(error));
   }
 
-  CompletableFuture<Summary> read(Progress progress) {
-    String folder = folder(progress.plan());
-    List<Integer> missing = progress.missing();
+  CompletableFuture<Summary> read(Tally tally) {
+    String folder = folder(tally.plan());
+    List<Integer> missing = tally.missing();
     Set<String> unmended =
         (missing.isEmpty() ? Stream.of(COMMIT) : missing.stream().map(String::valueOf))
             .map(what -> folder + FAILED + what)

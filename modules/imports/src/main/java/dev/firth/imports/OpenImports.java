@@ -3,6 +3,7 @@ package dev.firth.imports;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.imports.Records.Pending;
+import dev.firth.runtime.Batched;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.tables.ImportTables.State;
@@ -14,11 +15,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Finds the open imports. One that has been found closed is not read again. */
 final class OpenImports {
-  private static final int READS = 16;
-
   private final Records records;
   private final Lifecycle lifecycle;
-  private final Gate reads = new Gate(READS);
+  private final Gate reads = new Gate(Batched.RECORDS);
   private final Set<Pending> closed = new HashSet<>();
 
   OpenImports(Records records, Lifecycle lifecycle) {
@@ -40,6 +39,10 @@ final class OpenImports {
   }
 
   private CompletableFuture<Optional<OpenImport>> ifOpen(Pending pending) {
+    // Another call may have read it while this one waited.
+    if (closed.contains(pending)) {
+      return completedFuture(Optional.empty());
+    }
     return records
         .findPlan(pending.id())
         .thenCompose(

@@ -13,7 +13,6 @@ import dev.firth.store.Storage;
 import dev.firth.store.Swap;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,31 +113,39 @@ final class Records {
   /** Every part whose record was created before this call. */
   CompletableFuture<Progress> progress(Plan plan) {
     SortedMap<Integer, PartRecord> parts = new TreeMap<>();
-    List<Long> wonMs = new ArrayList<>();
+    SortedMap<Integer, Tally.Count> counts = new TreeMap<>();
+    return listParts(plan.nonce())
+        .thenCompose(
+            listed ->
+                Futures.each(
+                    listed.entrySet(),
+                    one ->
+                        part(one.getValue())
+                            .thenAccept(
+                                record -> {
+                                  parts.put(one.getKey(), record);
+                                  counts.put(one.getKey(), Tally.Count.of(one.getValue(), record));
+                                })))
+        .thenApply(_ -> new Progress(new Tally(plan, counts), parts));
+  }
+
+  /** The objects of a plan's part records, by their parts' numbers. */
+  CompletableFuture<SortedMap<Integer, Listed>> listParts(String nonce) {
     return storage
-        .list(partsOf(plan))
+        .list(partsOf(nonce))
         .thenApply(
             all -> {
               all.forEach(this::forgetIfReplaced);
-              all.forEach(record -> wonMs.add(record.modifiedMs()));
-              return all.stream().map(o -> Integer.parseInt(name(o, partsOf(plan)))).toList();
-            })
-        .thenCompose(
-            numbers ->
-                Futures.each(
-                    numbers,
-                    number ->
-                        partReads
-                            .run(1, () -> part(plan, number))
-                            .thenAccept(
-                                record ->
-                                    parts.put(
-                                        number,
-                                        record.orElseThrow(
-                                            () ->
-                                                DamagedException.missing(
-                                                    partsOf(plan) + number))))))
-        .thenApply(_ -> new Progress(plan, parts, wonMs));
+              SortedMap<Integer, Listed> listed = new TreeMap<>();
+              all.forEach(one -> listed.put(Integer.parseInt(name(one, partsOf(nonce))), one));
+              return listed;
+            });
+  }
+
+  CompletableFuture<PartRecord> part(Listed listed) {
+    return partReads
+        .run(1, () -> read(listed.key(), PartRecord.class, storage::get))
+        .thenApply(found -> found.orElseThrow(() -> DamagedException.missing(listed.key())));
   }
 
   /** It counts only if a head without the import's mark has been read first. */
@@ -220,7 +227,11 @@ final class Records {
   }
 
   private static String partsOf(Plan plan) {
-    return PARTS + plan.nonce() + "/";
+    return partsOf(plan.nonce());
+  }
+
+  private static String partsOf(String nonce) {
+    return PARTS + nonce + "/";
   }
 
   private static String name(Listed object, String prefix) {

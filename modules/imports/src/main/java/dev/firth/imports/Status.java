@@ -26,14 +26,13 @@ final class Status {
   }
 
   /** Adds how far the import is, how long it has left and why it has stopped. */
-  CompletableFuture<ObjectNode> withActivity(ObjectNode status, Standing now, Progress progress) {
+  CompletableFuture<ObjectNode> withActivity(ObjectNode status, Standing now, Tally tally) {
     return now.is(State.COMMITTED)
         ? completedFuture(status)
         : notes
-            .read(progress)
+            .read(tally)
             .thenApply(
-                said ->
-                    new Activity(progress, said, loop.wallMs()).addTo(status, now.is(State.OPEN)));
+                said -> new Activity(tally, said, loop.wallMs()).addTo(status, now.is(State.OPEN)));
   }
 
   /** What a listing shows, which needs no part's record. */
@@ -63,16 +62,16 @@ final class Status {
         .put("rows", 0);
   }
 
-  static ObjectNode full(Standing now, Progress progress) {
+  static ObjectNode full(Standing now, Tally tally) {
     PlanRequest request = now.plan().request();
     ObjectNode status =
         brief(now)
-            .putPOJO("missing", progress.missing())
-            .put("rows", progress.sum(PartRecord::rows))
-            .put("bad_rows", progress.sum(PartRecord::badRows))
-            .putPOJO("parts_with_bad_rows", progress.withBadRows())
-            .put("files", progress.sum(PartRecord::files))
-            .put("bytes", progress.sum(PartRecord::bytes))
+            .putPOJO("missing", tally.missing())
+            .put("rows", tally.sum(Tally.Count::rows))
+            .put("bad_rows", tally.sum(Tally.Count::badRows))
+            .putPOJO("parts_with_bad_rows", tally.withBadRows())
+            .put("files", tally.sum(Tally.Count::files))
+            .put("bytes", tally.sum(Tally.Count::bytes))
             .put("expected_rows", request.expectedRows())
             .set("options", request.options());
     Definition table = now.table();

@@ -22,6 +22,7 @@ import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -32,6 +33,7 @@ final class TestNode implements Peers, Owners {
   final UnsteadyStore store;
   final Storage storage;
   Access access = Access.OPEN;
+  BooleanSupplier abandoned = () -> false;
 
   private final ManualLoop loop;
   final Tables tables;
@@ -91,7 +93,8 @@ final class TestNode implements Peers, Owners {
     Map<String, String> query = halves.length > 1 ? Map.of(halves[1], halves[2]) : Map.of();
     String[] words = halves[0].split(" ", -1);
     List<String> path = words.length > 1 ? List.of(words[1].split("/")) : List.of();
-    ApiRequest request = new ApiRequest(words[0], path, query, Map.of(), Json.write(body), access);
+    ApiRequest request =
+        new ApiRequest(words[0], path, query, Map.of(), Json.write(body), access, abandoned);
     return Futures.done()
         .thenCompose(_ -> api.handle(request))
         .thenApply(

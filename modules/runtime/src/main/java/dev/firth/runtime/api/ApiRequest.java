@@ -1,5 +1,7 @@
 package dev.firth.runtime.api;
 
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -43,6 +45,13 @@ public record ApiRequest(
       byte[] body,
       Access access) {
     this(method, path, query, headers, body, access, () -> false);
+  }
+
+  /** Ends work that nobody waits for. */
+  public void requireAwaited() {
+    if (abandoned.getAsBoolean()) {
+      throw new FirthException(ErrorCode.UNAVAILABLE, "The client has hung up");
+    }
   }
 
   public ApiRequest withFreeRoom(Runnable action) {
