@@ -26,6 +26,8 @@
 | Java's writers | None acknowledged | All in 102 s, 1,150 MB |
 | Python's spools | None sent after 304 s and 7,587 MB | All in 96 s, 949 MB |
 
+The other ways in were run only after the fix, with 2 MB at 200 kB/s to a node of 1200m. All 200 senders got through in 60 s over HTTP, with a length or chunked, and in 80 s over Flight. All 150 Kafka producers did in 60 s. The cost to small writes was not timed.
+
 **Cost.** Room is promised before it is used, so a node holds about half as many staggered slow uploads as would fit in theory. A refused sender tries again within seconds, and Java's client and plain HTTP send a refused body to its end, so links carry bytes in vain. Uploads that take over four minutes are still evicted when memory is short.
 
 **Tests:** `BodyBudgetTest.uploadsKeepEndingHoweverManyArriveAtOnce` and `aPromiseHoldsBackOnlyLargeUploadsAndOnlyWhileItsSenderKeepsUp`, and one for each way in, in `StreamServerTest`, `HttpTest`, `InboxTest` and Kafka's `ConnectionTest`. That class's test of announced bytes now announces a size that can fit, since one that cannot is refused at once.
