@@ -23,4 +23,4 @@ These ran at f3055d07, after [the fix for seed 304493](../bugs/committer-excused
 | `--producers`, 130 from 7400000 | 0 | 5.6 s |
 | `--producers`, 100 from -7400000 | **1** | 7.0 s |
 
-**`--producers --seed=-7399917` misses the 15 s, and is open.** Its nodes have buffers of 8 KB. After a storm of faults, two racing writes of several keys are sent as over HTTP, once a second, and are refused as `overloaded` while the streams' backlog keeps the buffers full. I read the trace only up to 39 s of its 47, so that is the likely cause. It also fails at e8e0d285 with only that fix added. It was found after the code was frozen, and has no test but the seed.
+**`--producers --seed=-7399917` misses the 15 s, and is open.** Its nodes have buffers of 8 KB. After a storm of faults, two racing writes of several keys are sent as over HTTP, once a second, and are refused as `overloaded` while the streams' backlog keeps the buffers full. I read the trace only up to 39 s of its 47, so that is the likely cause. It also fails at e8e0d285 with only that fix added. It was found after the code was frozen, and had no test but the seed. That seed passed by chance once other changes had shifted its draws, so `KnownMissesTest` now has a story for the same limit. It needs no fault: with 96 busy streams and such buffers, the write waited over 15 s in 5 of 12 runs, and over 40 s in three.

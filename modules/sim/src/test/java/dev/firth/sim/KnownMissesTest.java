@@ -44,25 +44,26 @@ final class KnownMissesTest {
     KnownMiss.assertNoneIn(SEEDS, KnownMissesTest::missesInAStorm);
   }
 
-  /** It is one seed in thousands, so a change of the protocol may call for another. */
   @Test
   @ExpectedToFail(
-      value = "After a storm, tiny write buffers stay full, and the write keeps being turned away",
+      value = "Streams wait in line for a full buffer, where a posted write is turned away",
       withExceptions = KnownMiss.class)
   void aPostedWriteOfSeveralKeysIsTakenInTimeBesideABacklog() {
-    KnownMiss.assertNoneIn(1, _ -> missesThe15Seconds(-7_399_917));
+    KnownMiss.assertNoneIn(SEEDS, KnownMissesTest::missesBesideABacklog);
   }
 
-  private static boolean missesThe15Seconds(long seed) {
-    try {
-      Seeds.withProducers(seed);
-      return false;
-    } catch (AssertionError broken) {
-      if (String.valueOf(broken.getMessage()).startsWith("P6 15 s")) {
-        return true;
-      }
-      throw broken;
-    }
+  /** Buffers of 8 KB stay full. The write misses only if streams' later writes have passed it. */
+  private static boolean missesBesideABacklog(long seed) {
+    Story story = new Story(seed, 16, new Rig.Budgets(8 << 10, 1 << 20, 0));
+    List<Stream> busy = IntStream.range(0, 96).mapToObj(n -> story.stream(n % 16)).toList();
+    story.writeFor(busy, 3_000);
+
+    List<Stream> keys = IntStream.range(0, 8).mapToObj(story::stream).toList();
+    Write posted = WholeWrite.post(keys, "posted").getFirst();
+    List<Write> later = IntStream.range(0, 8).mapToObj(story::stream).map(story::send).toList();
+    story.writeFor(busy, ACKNOWLEDGED_MS);
+
+    return !posted.acknowledged() && later.stream().allMatch(Write::acknowledged);
   }
 
   @Test
