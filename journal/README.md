@@ -2,7 +2,7 @@
 
 The journal records why Firth is as it is: each problem, the options tried, their numbers and the wrong guesses. This page lists the design decisions. [Bugs](bugs/README.md), with their causes and fixes, and [runs](runs/README.md), which are measurements and reviews, have indexes of their own.
 
-An entry describes the code at the time of writing, including what it calls open. For today's product, see the [architecture](../docs/architecture.md), the [figures](../docs/performance.md) and the [known issues](../docs/known-issues.md). Notes in *italics* below mark what has been superseded.
+An entry describes the code at the time of writing, including what it calls open. For today's product, see the [architecture](../docs/architecture.md), the [figures](../docs/performance.md) and the [known issues](../README.md#known-issues). Notes in *italics* below mark what has been superseded.
 
 Entries use the architecture's terms, and three shorthands. "The 10 s" is the limit from an acknowledgement until the rows are visible. "The 15 s" is the limit on a write's wait during a handoff. A "cut" is a network partition or, of a version, a consistent point in time.
 

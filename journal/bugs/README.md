@@ -51,6 +51,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [A robot that trusted `written(key, ids)` lost rows](written-by-ids-alone.md)
 - [An old writer's `written` answered from the next table of its name](written-from-next-table.md)
 - [Other protobuf rows pass for a duplicate](duplicate-by-the-old-reading.md)
+- [Past the memory for IDs, a stream's new writes read the store one by one](new-ids-read-one-by-one.md)
 
 ## Failure detection and takeover
 
@@ -107,6 +108,15 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [One protobuf message of 1 MB ended a node, and its retry the next](protobuf-message-out-of-heap.md)
 - [On a throttled store, nodes acknowledged more than they could commit (open)](throttled-store-took-too-much.md)
 - [Full nodes owed more commits than fit the 10 s](full-nodes-owed-too-many-commits.md)
+- [Loads, lists and deletes ran nodes out of memory](catalog-answers-ran-nodes-out-of-memory.md)
+- [New members of a list's struct made an acknowledged row too large to flush](new-list-members-killed-every-node.md)
+- [Python refused a small write to a wide table as too large](python-refused-sparse-dicts.md)
+- [A body of over 32 MiB got a broken pipe, and not its 413](refused-body-was-not-drained.md)
+- [Slow uploads locked each other out of a node](slow-uploads-locked-each-other-out.md)
+- [The smallest node refused a large compressed write for ever](small-node-refused-a-compressed-write-for-ever.md)
+- [A file of sparse, wide rows killed each node that followed or merged it](sparse-rows-killed-their-readers.md)
+- [One acknowledged write of sparse, wide rows killed every node](sparse-write-killed-every-node.md)
+- [A very large call on a stuck table held up other large calls](stuck-call-held-up-large-calls.md)
 
 ## Commits, versions and clocks
 
@@ -128,6 +138,8 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [A short suspension during a network cut spoiled versions](suspended-machine-spoiled-cuts.md)
 - [An erasure left files after the store's clock went back](erasure-after-the-stores-clock-went-back.md)
 - [A step of the store's clock cut the grace period short](store-clock-cut-grace.md)
+- [Versions held a write without an earlier one, as dates were worked out after the fact](dates-worked-out-after-the-fact.md)
+- [Two owners' large flushes never met, and their table stopped for good](large-flushes-never-met.md)
 
 ## Changing and dropping tables
 
@@ -155,6 +167,11 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [A new partition spec strands an owner's rows](spec-change-strands-rows.md)
 - [The catalog takes a spec that no flush can write](unflushable-spec.md)
 - [A begun write was finished under a spec that no flush can write](write-finished-under-unwritable-spec.md). *Superseded: clients [send writes whole](../decisions/clients-send-writes-whole.md).*
+- [A dropped table's last file was that of its latest rows](dropped-table-opened-as-its-latest-rows.md)
+- [A list of tables during a rename showed both names or neither](list-during-a-rename.md)
+- [A misspelt table property was taken, and did nothing](misspelt-properties-did-nothing.md)
+- [A machine that a hypervisor had paused could make a drop that was given up](paused-machine-made-a-late-drop.md)
+- [The clients repeated a drop without a key](repeated-drop-had-no-key.md)
 
 ## History, engines and the catalog
 
@@ -208,6 +225,14 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [Polars missed rows with negative decimals](negative-decimal-bounds.md)
 - [PyIceberg's next release could not delete fresh rows](pyiceberg-known-by-its-name.md)
 - [A TRUNCATE succeeded and left rows that Spark had shown](truncation-through-a-cached-load.md)
+- [A repeated commit was refused though it had been made, and Spark deleted live files](a-refusal-was-taken-for-proof.md)
+- [An engine's expiry removed a sink's position](expiry-removed-a-sinks-position.md)
+- [Deleted rows came back when a branch was published](last-number-taken-for-main.md)
+- [Latest rows ran nodes out of memory](latest-rows-took-unclaimed-memory.md)
+- [Overwrites removed rows that they had not read, and a cached TRUNCATE left rows](overwrites-of-unread-rows.md)
+- [What else shortens the grace period, or deletes files that Firth needs](readers-and-engines-own-deletes.md)
+- [Consumers skipped records that were within their retention](root-took-young-thinned-rows.md)
+- [A view gave a struct's members under each other's names](view-swapped-struct-members.md)
 
 ## Compaction, garbage and erasure
 
@@ -258,6 +283,15 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [Erasures mishandled streamed rows that an engine had updated](erasures-and-updated-rows.md)
 - [An erasure ended with its rows still on the store](erased-rows-stayed-on-the-store.md)
 - [An erasure made a streaming sink write its last batch twice](erasure-doubled-a-sinks-batch.md)
+- [Retention never dropped a quiet table's rows](compaction-put-off-retention.md)
+- [An erasure ended with a robot's bad rows left](erasure-searched-bad-rows-by-text.md)
+- [An erasure spared an aborted import after a rename](erasure-spared-imports-by-name.md)
+- [An erasure could wait for the logs without end](erasure-waited-for-logs-without-end.md)
+- [Retention never looked at a large import with null times](index-hid-imported-files-from-retention.md)
+- [One manifest killed each node that tended its table](manifest-of-millions-killed-its-tenders.md)
+- [Erasures that overlapped took followers' offsets](overlapping-erasures-took-offsets.md)
+- [A position delete could keep a row through an erasure](position-deletes-with-rows-passed-an-erasure.md)
+- [An erasure missed an old version in a bucket with suspended versioning](suspended-bucket-hid-old-versions.md)
 
 ## The object store
 
@@ -355,6 +389,14 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [A refused write made a spool forget that a restore had lost its table](refused-write-hid-a-lost-table.md)
 - [A node that had just joined denied a table on a swapped disk](table-denied-before-a-first-heartbeat.md)
 - [After a restore, readers repeated the rows that were only in the backup's logs](rows-only-in-a-backups-log.md)
+- [One damaged node record kept an earlier release's store from opening](damaged-node-record-blocked-an-upgrade.md)
+- [Followers were stuck, or started over, though the backup had all that they had read](followers-and-restores-that-moved-no-offset.md)
+- [A group that was younger than the backup skipped rows](group-younger-than-its-backup.md)
+- [The Java client missed a restore that brought a dropped table back](java-client-missed-a-table-that-came-back.md)
+- [KafkaJS failed every send after a restore](kafkajs-never-recovered-from-a-restore.md)
+- [Kafka's consumers skipped rows at positions that a restore could not place](positions-that-a-restore-could-not-place.md)
+- [A restore could get a lower epoch than the one that it undid](restores-had-three-clocks.md)
+- [A woken node missed a restore, and obeyed a revoked token](woken-node-missed-restores-and-revocations.md)
 
 ## Imports
 
@@ -484,6 +526,14 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [`--new-files` doubled some logs, and stopped at others that only begin alike](import-logs-that-begin-alike.md)
 - [Numbers still became text in a column that was empty at first](untyped-columns-still-took-numbers.md)
 - [`--exclude` ignored a whole path, and data with a document's name could not be loaded](import-patterns-missed-paths.md)
+- [A copy that was loaded between a plan and its commit was doubled](copy-loaded-between-plan-and-commit.md)
+- [A column that was added by hand swapped the cells of files without a header](empty-fields-lost-their-places.md)
+- [An import dropped an empty column, and others' values with it](import-dropped-empty-columns.md)
+- [Guesses about a text changed or dropped rows](import-guesses-changed-rows.md)
+- [Imports stalled with many parts, or after many nights](imports-at-their-limits.md)
+- [The fixes to guesses about text added a row, and joined two](new-guesses-added-and-joined-rows.md)
+- [A refused replacement was reported as damage](refused-replacement-was-called-damage.md)
+- [Three commands knew a file in three ways](three-commands-knew-a-file-in-three-ways.md)
 
 ## Clients and ways to write
 
@@ -574,6 +624,17 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [Clients that had lost every member were slow to try their seed](seed-tried-last.md)
 - [A Python writer stayed with a forwarder, or left it after every write](python-writer-and-its-owner.md)
 - [A rescued row's retry was refused after the upgrade](rescued-struct-retried-across-an-upgrade.md)
+- [A backlog ended a Java robot's spools](backlog-killed-java-spools.md)
+- [A burst of new fields made a Python writer give good writes up](burst-of-new-fields.md)
+- [The next firmware's descriptor refused the last one's messages](descriptor-refused-old-firmware.md)
+- [The Java client waited for ever for the rest of an answer](java-client-waited-for-half-an-answer.md)
+- [A Flight batch of over 65 MiB ended its stream with CANCELLED](large-flight-batch-was-cancelled.md)
+- [A Python writer behind a rate limit failed with "no answer"](limited-writer-was-told-no-answer.md)
+- [One line of text refused the 50 good lines after it](odd-first-line-refused-the-rest.md)
+- [A torn or odd row chose a table's new columns](odd-rows-chose-new-columns.md)
+- [The Python client kept every writer that it had made](python-client-kept-closed-writers.md)
+- [A few refused writes a second held a spool's good rows back without limit](refusals-held-a-spool-back.md)
+- [A spool's old rows entered a new table of the same name](spool-filled-the-next-table-of-its-name.md)
 
 ## Followers and Kafka
 
@@ -634,6 +695,12 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [A member of 1,000 tables failed most of its commits](commits-looked-up-unchanged-tables.md)
 - [A consumer of 1,000 tables waited 85 s for its first record](list-of-all-topics-gained-64-at-a-time.md)
 - [A burst of wide commits closed its connection](wide-commits-closed-their-connection.md)
+- [A Kafka consumer of large rows in many partitions got nothing](consumer-of-large-rows-got-nothing.md)
+- [A follower of large rows in many buckets never caught up](follower-of-large-rows-never-caught-up.md)
+- [Another writer's row lost its key if it had a `_timestamp`](row-with-a-timestamp-lost-its-key.md)
+- [A search for the highest timestamp gave the first record](search-for-the-highest-timestamp.md)
+- [`validate_only` passed topics that were then refused](topic-check-passed-refused-topics.md)
+- [A topic that should delete nothing deleted its records](topic-settings-were-checked-against-the-forbidden.md)
 
 ## Commands, operations and security
 
@@ -682,13 +749,17 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [A woken node undoes revocations that follow giving `access` up](paused-node-undoes-revocations.md)
 - [An upgrade let old `read` tokens read streamed rows](old-read-tokens-gave-rows.md)
 - [Tokens without a subject shared all groups and leases](tokens-without-a-subject-were-one.md)
+- [A limit on a key did nothing for a robot with a shared token](key-limit-missed-a-shared-token.md)
+- [A load's answer held the caller's whole token](loads-gave-the-callers-token-away.md)
+- [Revoking the subject of a token that names none did nothing](revoked-subject-still-wrote.md)
+- [The status understated lags, and overstated the nodes needed](status-understated-trouble.md)
 
 ## Tests and benchmarks
 
 - [The audit asked for a manifest list that the load did not name](audit-asked-for-a-list-that-no-load-named.md)
 - [The audit and the benchmark excused a version that said it was no cut](checkers-excused-uncut-versions.md)
 - [Tests of history failed at some times of day](history-tests-by-the-clock.md)
-- [Open bugs, and the tests that show them](open-bugs.md). *Superseded by the [known issues](../../docs/known-issues.md).*
+- [Open bugs, and the tests that show them](open-bugs.md). *Superseded by the [known issues](../../README.md#known-issues).*
 - [A test of silent nodes failed now and then](silence-test-raced-a-lookup.md)
 - [The story of slow watchers failed for 13 seeds in 400](slow-watchers.md)
 - [Tests that fail now and then](tests-that-fail-now-and-then.md)

@@ -13,6 +13,6 @@
 
 **A group without an offset.** Nothing that reaches a node says whether it starts at the earliest row or at the end, and librdkafka commits nothing for a partition until it has had a record. So either single figure is wrong for some group. We considered noting each partition's end when the group begins, but that still hides the backlog of a group that starts at the earliest. The metric takes the higher figure, since a needless alert is safer than a missing one. A group that starts at the end is rid of it with its first record in each partition.
 
-**What we could not repeat.** Neither a simulated story nor three runs of real nodes, with a kill and a pause under a steady 2 MB/s, gave a wrong number of nodes. Reports with a stale average do: 13 and 26 nodes for one that is 10% busy. So that this was the cause of the nine is an inference.
+**What we could not repeat.** Neither a simulated story nor three runs of real nodes, with a kill and a pause under a steady 2 MB/s, gave a wrong number of nodes. Reports with a stale average do: 13 and 26 nodes for one that is 10% busy. So that this was the cause of the nine was an inference, until the test of the operator's tools repeated the fault on real nodes. Its case holds with the fix.
 
 **Tests:** `test_status_figures.py`, `InvisibleWritesStoriesTest` and `NodesNeededTest`. Each case for a fix failed before it.

@@ -23,6 +23,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [The largest inputs on a small node](largest-inputs-on-a-small-node.md)
 - [Measuring the flow controller against the release](measuring-flow-control.md)
 - [Which endpoints have had their largest input](largest-inputs.md)
+- [Tables at the limits, on small nodes](tables-at-the-limits.md)
 
 ## Placement and scale
 
@@ -133,6 +134,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [A namespace that "did not exist" just after it was made](a-namespace-that-did-not-exist.md)
 - [New seeds after the changes to answers, letters and marks](seeds-after-held-answers.md)
 - [0.5.0's nodes on the harder tests](baseline-on-honest-rigs.md)
+- [The fault tests that had been eased, put back or reviewed](eased-tests-put-back.md)
 
 ## Damage, restores and stuck tables
 

@@ -31,3 +31,7 @@ CI runs none of the long scenarios, and they have not been run in their restored
 
 - **The benchmark's readers wait for versions.** Making them poll would give two releases different loads in a comparison, since each runs its own benchmark. It should change once, between two releases' figures.
 - **Repeats of writes from 0.4.0 and earlier** are refused, and their tests require that. The code that compared them is gone.
+
+## A known miss that no longer shows
+
+When half of the nodes stopped at once, a write had waited 4 s in one seed of 16, and `ResizingTest` expected that to fail. Its 19 seeds now pass, and so did 53 more. The longest wait in all 72 was 2.5 s. We did not trace which change did it. The test keeps its seeds and its limit of 3 s, and must now pass.

@@ -72,7 +72,7 @@ The cores were 65 to 100% busy, mostly over 85%, and the load on the 32-core mac
 | Offset commits | 22.8 s | 2 |
 | Stock Flight, which waits for a paused node | 33 s | 16 |
 
-The changing table is a [known issue](../../docs/known-issues.md#time-limits). Its Python writes also waited 39 s in a round whose cores were only 65% busy.
+The changing table is a [known issue](../../README.md#time-limits). Its Python writes also waited 39 s in a round whose cores were only 65% busy.
 
 ## Not covered
 

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Twelve nodes are started and stopped again, beside twelve that are 70% full. */
 @Tag("slow")
@@ -26,11 +25,7 @@ class ResizingTest {
     assertThat(run.spread().owners()).isEqualTo(12);
   }
 
-  /** It ends at the first seed that misses, so it starts at one that is known to. */
   @Test
-  @ExpectedToFail(
-      value = "When half of the nodes stop at once, a write can wait 4 s",
-      withExceptions = AssertionError.class)
   void noWriteWaitsOverThreeSecondsInOtherSeeds() {
     assertThat(LongStream.range(10, 29).filter(seed -> waitMs(seed) > 3_000).findFirst()).isEmpty();
   }
