@@ -7,8 +7,10 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 
+import firth
 from dev_cluster import DevCluster
 
 COMMANDS = [["import"], ["import", "--new-files"], ["write"]]
@@ -121,3 +123,21 @@ def test_new_rows_load_under_the_name_of_an_unpacked_file(
     packed.unlink()
     (tmp_path / "log.csv").write_bytes(text(range(3, 6)))
     cluster.firth("import", table, str(tmp_path), "--new-files")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the link's target is known")
+def test_a_link_that_an_earlier_release_loaded_does_not_stop_the_job(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    for folder in "run=7", "day=1":
+        (tmp_path / folder).mkdir()
+    (target := tmp_path / "run=7/a.csv").write_text("n\n1\n")
+    (tmp_path / "day=1/a.csv").symlink_to(target)
+    cluster.firth("table", "create", table, "n long, day long")
+    # This plan, as those of release 0.6.0, leaves nothing of the link's own folders.
+    with firth.Client(cluster.url) as client:
+        bulk = client.bulk_import(table)
+        bulk.plan(table, [str(target.resolve())], new_files=True)
+        bulk.write(0, pa.table({"n": [1], "day": [1]}), cluster.filesystem())
+        bulk.commit()
+    cluster.firth("import", table, str(tmp_path / "day=1"), "--new-files", "--skip-changed")

@@ -23,3 +23,16 @@ def test_a_copy_that_is_loaded_after_the_plan_stops_the_commit(
     cluster.firth(rival, table, str(copy))
     assert "has already had" in cluster.firth("import", "commit", job, check=False).stderr
     assert cluster.read(table, 2).num_rows == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only --new-files takes turns")
+def test_a_grown_copy_that_is_loaded_after_the_plan_stops_a_plain_import(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    cluster.firth("table", "create", table, "robot string, n long", "--key=robot")
+    (planned := tmp_path / "planned.csv").write_text("robot,n\nr1,1\n")
+    (grown := tmp_path / "grown.csv").write_text("robot,n\nr1,1\nr2,2\n")
+    job = cluster.firth("import", "plan", table, str(planned), "--parts=1").stdout.strip()
+    cluster.firth("import", "work", job)
+    cluster.firth("import", table, str(grown))
+    assert "has already had" in cluster.firth("import", "commit", job, check=False).stderr
