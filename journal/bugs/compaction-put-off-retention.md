@@ -12,6 +12,6 @@
 
 A row from the future hides a file's true newest row, so such a file goes by its lower bound. If that is from a wrong clock too, the file is merged only within the window in which it was written.
 
-**Cost.** A partition has about nine groups of small files in place of one. In the test, where every flush has rows from both the far past and the far future, 101 files stay of about 190.
+**Cost.** A partition has about nine groups of small files in place of one. In the test, where every flush has rows from both the far past and the far future, 101 files stayed of about 190. [A later fix](future-times-stopped-merges.md) made that 54.
 
 **Test:** `RetentionTest.compactionKeepsNoRowOfAQuietTableMuchBeyondItsAge`, with null, late, ancient and future times beside the good ones. All six cases failed before. It replaces a test of the 4 MiB rule, whose rows had no time at all.

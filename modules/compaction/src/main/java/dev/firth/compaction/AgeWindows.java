@@ -11,6 +11,8 @@ import dev.firth.tables.rules.UpkeepRules;
  */
 record AgeWindows(long widthMs, long cutoffMs, long nowMs) {
   private static final int WINDOWS_PER_AGE = 8;
+  private static final long ALL_AHEAD = Long.MAX_VALUE;
+  private static final long BOTH_BOUNDS_WRONG = Long.MIN_VALUE;
 
   /** A window that is shorter than the wait between retention's passes would gain nothing. */
   static AgeWindows of(UpkeepRules rules, Pace pace, long nowMs) {
@@ -18,8 +20,18 @@ record AgeWindows(long widthMs, long cutoffMs, long nowMs) {
     return new AgeWindows(Math.max(ageMs / WINDOWS_PER_AGE, pace.sweepMs()), nowMs - ageMs, nowMs);
   }
 
+  /**
+   * Times from wrong clocks, or those to come, can be scattered over any number of windows. So
+   * files that have only such bounds share one. Retention splits them as their rows grow old.
+   */
   long windowOf(SmallFile file) {
-    return Math.floorDiv(timeMs(file), widthMs);
+    long timeMs = timeMs(file);
+    if (timeMs > nowMs + widthMs) {
+      return ALL_AHEAD;
+    }
+    return timeMs < cutoffMs && timeMs < file.upperMs()
+        ? BOTH_BOUNDS_WRONG
+        : Math.floorDiv(timeMs, widthMs);
   }
 
   /**

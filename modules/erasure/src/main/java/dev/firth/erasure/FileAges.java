@@ -19,7 +19,9 @@ import dev.firth.tables.iceberg.Definition;
 import dev.firth.tables.rules.UpkeepRules.MaxAge;
 import java.util.BitSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
@@ -91,29 +93,34 @@ final class FileAges {
   }
 
   /**
-   * Once all of a file's other rows are too old, moves those whose time is null or lies ahead into
-   * a file of their own. The table keeps the same rows. Answers with the others' newest time.
+   * For a file with rows whose time is null or lies ahead. Once that is due, it moves the rows that
+   * are too old into a file of their own. The table keeps the same rows. Answers with the time that
+   * the cutoff must pass for it to be due.
    */
-  CompletableFuture<Long> splitOffAgeless(
-      Definition table, MaxAge age, LiveFile live, long cutoffMs) {
-    BitSet ageless = new BitSet();
+  CompletableFuture<Long> splitOffOld(Definition table, MaxAge age, LiveFile live, long cutoffMs) {
+    BitSet old = new BitSet();
     BitSet others = new BitSet();
-    LongAccumulator newestMs = new LongAccumulator(Math::max, Long.MIN_VALUE);
+    LongSummaryStatistics past = new LongSummaryStatistics();
+    AtomicLong dueMs = new AtomicLong();
     Merger.Job job = new Merger.Job(table, context.owners().incarnation());
     ObjIntConsumer<@Nullable Object> sort =
         (value, row) -> {
-          boolean hasAge = MaxAge.timeMs(value) <= cutoffMs + age.ms();
-          (hasAge ? others : ageless).set(row);
-          newestMs.accumulate(hasAge ? MaxAge.timeMs(value) : Long.MIN_VALUE);
+          long timeMs = MaxAge.timeMs(value);
+          (timeMs < cutoffMs ? old : others).set(row);
+          if (timeMs <= cutoffMs + age.ms()) {
+            past.accept(timeMs);
+          }
         };
     Function<ParquetObject, CompletableFuture<List<NewFile>>> copies =
         file ->
-            Batched.flatMap(
-                newestMs.get() >= cutoffMs || others.isEmpty()
-                    ? List.of()
-                    : List.of(ageless, others),
-                1,
-                omitted -> eraser.copy(job, live, file, omitted));
+            splitDueMs(live.file(), past, age, cutoffMs)
+                .thenAccept(dueMs::set)
+                .thenCompose(
+                    _ ->
+                        Batched.flatMap(
+                            dueMs.get() < cutoffMs ? List.of(others, old) : List.of(),
+                            1,
+                            omitted -> eraser.copy(job, live, file, omitted)));
     return scan(table, age, live.file(), sort, copies)
         .thenCompose(
             added ->
@@ -122,8 +129,23 @@ final class FileAges {
                     : context.files().rewrite(table.ref(), List.of(live), added, job.incarnation()))
         .whenComplete(
             (_, error) -> leftovers.add(table.ref(), error == null ? List.of() : job.keys()))
-        .thenApply(_ -> others.isEmpty() ? NEVER : newestMs.get())
+        .thenApply(_ -> dueMs.get())
         .exceptionallyCompose(error -> keep(table, error));
+  }
+
+  /**
+   * A split is due when all the rows whose time has come are too old. But more of them may keep
+   * coming, so it is also due when one has twice the age. That counts only in a file which is old
+   * itself, or one wrong clock would have every new file copied.
+   */
+  private CompletableFuture<Long> splitDueMs(
+      DataFile file, LongSummaryStatistics past, MaxAge age, long cutoffMs) {
+    if (past.getCount() == 0 || past.getMax() < cutoffMs) {
+      return completedFuture(past.getCount() == 0 ? NEVER : past.getMax());
+    }
+    return writtenMs(file)
+        .thenApply(
+            writtenMs -> Math.min(past.getMax(), Math.max(past.getMin() + age.ms(), writtenMs)));
   }
 
   /** Bounds from another writer's footer may be in the wrong unit, or simply false. */

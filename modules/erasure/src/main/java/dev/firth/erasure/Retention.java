@@ -175,7 +175,7 @@ final class Retention {
             ? completedFuture(knownMs)
             : splits
                 ? splitting.run(
-                    1, () -> ages.splitOffAgeless(version.table(), age, claim.live(), cutoffMs))
+                    1, () -> ages.splitOffOld(version.table(), age, claim.live(), cutoffMs))
                 : ages.newestMs(version.table(), age, claim);
     return found.thenApply(
         newestMs -> {

@@ -1,6 +1,9 @@
 package dev.firth.erasure;
 
 import static dev.firth.erasure.OneNode.SELF;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,11 +12,15 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.Record;
@@ -21,6 +28,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionTest {
   private static final long HOUR_MS = 3_600_000;
@@ -83,7 +91,42 @@ class RetentionTest {
     assertThat(engine.numbers().stream().filter(n -> n >= 0).distinct())
         .containsAll(IntStream.range(writes - 39, writes).boxed().toList())
         .allMatch(n -> n >= writes - 48);
-    assertThat(node.liveFiles()).isLessThan(120);
+    assertThat(node.liveFiles()).isLessThan(100);
+  }
+
+  /** Each flush has its own wrong times, such as those of robots that have just been started. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesAreMergedHoweverTheirFutureTimesAreScattered(boolean alsoAncient) {
+    Engine engine = new Engine(node, TEN_HOURS);
+    for (int n = 0; n < 40; n++) {
+      String others = alsoAncient ? row(-1, 0) + row(-1, 9_000 + 24 * n) : "";
+      node.write(SELF, row(n, -9_000 - 24 * n) + others);
+    }
+
+    node.loop.advance(HOUR_MS);
+
+    assertThat(node.liveFiles()).isOne();
+    assertThat(engine.numbers()).filteredOn(n -> n >= 0).hasSize(40);
+  }
+
+  /** The row {@code n} is for {@code n} hours ahead, so at any time some row is nearly new. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void rowsOfEveryHourToComeKeepNoOtherForTwiceItsAge(int flushes) {
+    Engine engine = new Engine(node, TEN_HOURS);
+    IntStream.range(0, 100)
+        .boxed()
+        .collect(groupingBy(n -> n % flushes, mapping(n -> row(n, -n), joining())))
+        .values()
+        .forEach(rows -> node.write(SELF, rows));
+
+    for (int hour = 1; hour < 90; hour++) {
+      node.loop.advance(HOUR_MS);
+      List<Integer> left = engine.numbers();
+      assertThat(left).containsAll(IntStream.range(Math.max(0, hour - 9), 100).boxed().toList());
+      assertThat(Collections.min(left)).as("after %d hours", hour).isGreaterThan(hour - 22);
+    }
   }
 
   @Test
@@ -105,6 +148,34 @@ class RetentionTest {
     node.loop.advance(HOUR_MS);
 
     assertThat(engine.numbers()).containsExactly(1);
+  }
+
+  /** A pass holds each file that it drops, so a manifest of millions can fill a small node. */
+  @Test
+  @ExpectedToFail(
+      value = "A pass stops at its limit only between manifests",
+      withExceptions = AssertionError.class)
+  void aPassHoldsOnlySomeOfALargeManifestsFiles() throws IOException {
+    Engine engine = new Engine(node, TEN_HOURS);
+    DataFile old = upload(engine, record(engine, 0, ago(12)));
+    AppendFiles append = engine.table().newFastAppend();
+    for (int n = 0; n < 12_000; n++) {
+      append.appendFile(
+          DataFiles.builder(engine.table().spec())
+              .copy(old)
+              .withPath(old.location() + n + ".orc")
+              .withFormat(FileFormat.ORC)
+              .build());
+    }
+    append.commit();
+
+    node.loop.advance(HOUR_MS);
+
+    assertThat(engine.table().snapshots())
+        .map(version -> version.summary().get("deleted-data-files"))
+        .filteredOn(Objects::nonNull)
+        .isNotEmpty()
+        .allMatch(files -> Integer.parseInt(files) <= 10_000);
   }
 
   @Test
