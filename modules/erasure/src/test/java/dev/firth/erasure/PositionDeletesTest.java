@@ -147,11 +147,16 @@ class PositionDeletesTest {
 
     flushes(20);
     node.loop.advance(HOUR_MS);
+    assertThat(engine.files()).hasSizeLessThan(8);
 
-    assertThat(engine.files())
-        .hasSizeLessThan(8)
-        .map(DataFile::location)
-        .contains(first.location());
+    // Fewer than eight files are not worth a merge, and chance decides how many the last one left.
+    engine.table().updateProperties().set("firth.compaction.enabled", "false").commit();
+    flushes(8);
+    node.loop.advance(HOUR_MS);
+    engine.table().updateProperties().remove("firth.compaction.enabled").commit();
+    node.loop.advance(HOUR_MS);
+
+    assertThat(engine.files()).hasSize(2).map(DataFile::location).contains(first.location());
   }
 
   @Test

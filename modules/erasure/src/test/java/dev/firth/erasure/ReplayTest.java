@@ -365,7 +365,11 @@ class ReplayTest {
     return Stream.of("delete", "delete file", "compaction", "joined compaction", "retention")
         .flatMap(
             way ->
-                Stream.of("none", "another erasure", "rows without offsets")
+                Stream.of(
+                        "none",
+                        "another erasure",
+                        "another erasure before level 8",
+                        "rows without offsets")
                     .map(hindrance -> Arguments.of(way, hindrance)));
   }
 
@@ -373,7 +377,10 @@ class ReplayTest {
   @MethodSource("waysToLeave")
   void anErasureMakesNoGapOfRowsThatLeftInAnotherWay(String way, String hindrance)
       throws IOException {
-    allowCopiesBesideErasures();
+    boolean upgraded = !hindrance.endsWith("before level 8");
+    if (upgraded) {
+      allowCopiesBesideErasures();
+    }
     boolean withoutOffsets = hindrance.equals("rows without offsets");
     Engine engine =
         new Engine(
@@ -430,7 +437,7 @@ class ReplayTest {
           .isNotEmpty()
           .allMatch(s -> s.summary().containsKey("firth.synthetic"));
     }
-    if (hindrance.equals("another erasure")) {
+    if (hindrance.startsWith("another erasure")) {
       ErasureTest.call(node, "PUT", "7-" + next, "{'where': ['robot=7']}");
     }
     erase(1);
@@ -439,7 +446,7 @@ class ReplayTest {
     Follower follower = follower(16 << 20);
     Map<Long, Integer> expected = survivors(0, 4);
     assertThat(node.loop.await(follower.byOffset(0, 4, PAGE))).isEqualTo(expected).hasSize(10);
-    if (withoutOffsets) {
+    if (withoutOffsets || !upgraded) {
       assertFails(() -> follower.page(0, 3, PAGE), ErrorCode.OFFSET_NOT_KEPT, "earliest is 4");
     } else {
       expected.putAll(Map.of(0L, 50, 1L, 51, 3L, -2));

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows are erased from a table that takes streams and is compacted, while nodes fail. */
 @Tag("slow")
@@ -70,6 +71,37 @@ class ErasureStoriesTest {
     story.faults.cutFromStore(
         r -> r.writes() && r.key().equals("catalog/tables/fleet/other"), false, Story.FOREVER);
     story.write(other);
+
+    assertThat(call("PUT", condition()).ok()).isTrue();
+    story.world.runUntil(() -> storedState().equals("erased"), 300_000);
+
+    assertThat(storedState()).isEqualTo("erased");
+  }
+
+  /** The segment has only rows that are not erased. */
+  @Test
+  @ExpectedToFail(
+      value = "A segment with any of the table's rows is awaited, and the other table keeps it",
+      withExceptions = AssertionError.class)
+  void soDoesOneWhoseTableSharesASegmentWithThatOne() {
+    begin(1);
+    Stream other = story.another("other");
+    story.until(story.write(other)::visible);
+    Host shared =
+        story.rig.running().stream()
+            .filter(h -> ownsPartOf(h, "fleet.other"))
+            .findAny()
+            .orElseThrow();
+    if (story.owner(0) != shared) {
+      story.move(0, shared);
+    }
+    story.faults.cutFromStore(
+        r -> r.writes() && r.key().equals("catalog/tables/fleet/other"), false, Story.FOREVER);
+    for (int round = 0; round < 10; round++) {
+      story.send(other);
+      story.send(streams.getFirst());
+      story.world.run(200);
+    }
 
     assertThat(call("PUT", condition()).ok()).isTrue();
     story.world.runUntil(() -> storedState().equals("erased"), 300_000);
@@ -269,6 +301,11 @@ class ErasureStoriesTest {
     return record == null
         ? ""
         : Json.read(record, JsonNode.class).at("/stage/state").asText().toLowerCase(Locale.ROOT);
+  }
+
+  private static boolean ownsPartOf(Host host, String table) {
+    return host.node().status().tables().stream()
+        .anyMatch(one -> one.name().equals(table) && !one.owned().isEmpty());
   }
 
   private static boolean tends(Host host) {
