@@ -8,6 +8,7 @@ import dev.firth.runtime.Peers;
 import dev.firth.runtime.api.ApiHandler;
 import dev.firth.tables.Membership;
 import dev.firth.tables.TableFiles.Version;
+import dev.firth.tables.erasure.LiveTables;
 import dev.firth.tables.erasure.TableErasures;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
@@ -16,7 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -43,7 +43,7 @@ public final class Erasures {
     CompletableFuture<Void> redactImports(
         TableRef table,
         Supplier<CompletableFuture<List<String>>> openImports,
-        Supplier<CompletableFuture<Set<UUID>>> liveTables);
+        Supplier<CompletableFuture<LiveTables>> liveTables);
   }
 
   private record Running(Set<String> ids, Gate rewriting) {}

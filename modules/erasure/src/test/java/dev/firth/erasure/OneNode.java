@@ -27,6 +27,7 @@ import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.assembly.Tables;
+import dev.firth.tables.erasure.LiveTables;
 import dev.firth.tables.head.Heads;
 import dev.firth.tables.iceberg.DataKey;
 import dev.firth.tables.iceberg.Keys;
@@ -46,8 +47,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -273,7 +272,7 @@ final class OneNode implements Owners, Peers, Erasures.OtherCopies {
   public CompletableFuture<Void> redactImports(
       TableRef table,
       Supplier<CompletableFuture<List<String>>> openImports,
-      Supplier<CompletableFuture<Set<UUID>>> liveTables) {
+      Supplier<CompletableFuture<LiveTables>> liveTables) {
     return Futures.done();
   }
 

@@ -15,6 +15,7 @@ import dev.firth.store.Storage;
 import dev.firth.store.Store;
 import dev.firth.store.StoreClock;
 import dev.firth.tables.ImportTables.State;
+import dev.firth.tables.erasure.LiveTables;
 import dev.firth.tables.iceberg.Keys;
 import dev.firth.wire.BadRow;
 import dev.firth.wire.TableRef;
@@ -23,7 +24,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,7 @@ public final class Redaction {
   private final Amendments amendments;
   private final TableRef table;
   private final Supplier<CompletableFuture<List<String>>> openImports;
-  private final Supplier<CompletableFuture<Set<UUID>>> liveTables;
+  private final Supplier<CompletableFuture<LiveTables>> liveTables;
   private final List<String> failures = new ArrayList<>();
   private final List<String> badRows = new ArrayList<>();
   private final List<String> hashedPages = new ArrayList<>();
@@ -70,7 +70,7 @@ public final class Redaction {
       Storage storage,
       TableRef table,
       Supplier<CompletableFuture<List<String>>> openImports,
-      Supplier<CompletableFuture<Set<UUID>>> liveTables) {
+      Supplier<CompletableFuture<LiveTables>> liveTables) {
     this.loop = loop;
     this.storage = storage;
     this.clock = new StoreClock(loop, storage);
@@ -139,7 +139,7 @@ public final class Redaction {
                                 plans, Batched.FILES, listed -> judge(listed, settled, live))));
   }
 
-  private CompletableFuture<Void> judge(Listed listed, Set<String> settled, Set<UUID> live) {
+  private CompletableFuture<Void> judge(Listed listed, Set<String> settled, LiveTables live) {
     String id = listed.key().substring(Records.PLANS.length());
     if (!judgedPlans.add(id) && settled.contains(id)) {
       return Futures.done();
@@ -158,15 +158,21 @@ public final class Redaction {
    * A name proves nothing, as the table may have had any. An import that was aborted before it made
    * its table, and one of a table that this has replaced, have UUIDs that no table has.
    */
-  private CompletableFuture<Boolean> isNoOtherTables(Plan plan, Set<UUID> live) {
+  private CompletableFuture<Boolean> isNoOtherTables(Plan plan, LiveTables live) {
     return records
         .outcome(plan.id())
-        .thenApply(
+        .thenCompose(
             found ->
                 found
-                    .map(outcome -> outcome.mark().table())
-                    .filter(uuid -> !uuid.equals(table.uuid()) && live.contains(uuid))
-                    .isEmpty())
+                    .map(Outcome::mark)
+                    .filter(mark -> !mark.table().equals(table.uuid()))
+                    .map(
+                        mark ->
+                            live.has(
+                                mark.table(),
+                                mark.state() == State.COMMITTED || plan.newTable() == null))
+                    .map(exists -> exists.thenApply(yes -> !yes))
+                    .orElse(completedFuture(true)))
         .exceptionallyCompose(Futures.catching(DamagedException.class, _ -> completedFuture(true)));
   }
 

@@ -113,7 +113,7 @@ class ActivityTest {
                 node.storage,
                 later,
                 () -> completedFuture(List.of()),
-                () -> completedFuture(Set.of(live)))
+                () -> completedFuture((uuid, _) -> completedFuture(Set.of(live).contains(uuid))))
             .run());
   }
 

@@ -9,21 +9,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.store.Storage;
 import dev.firth.store.Store;
+import dev.firth.tables.erasure.LiveTables;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import io.netty.buffer.Unpooled;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An erasure takes the paths of a table's input files, and the table still knows those files. */
 class ErasedInputsTest {
   private static final String SECRET = "'inputs': ['/landing/robot=secret/0.csv']";
+  private static final String HEAD = "catalog/tables/fleet/history";
 
   private final Jobs jobs = new Jobs();
   private final TestNode node = jobs.node;
@@ -178,6 +182,96 @@ class ErasedInputsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The store cannot delete a page only if no plan names it",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatIsPlannedWhileThatPageIsBeingDeleted() {
+    jobs.load("first", SECRET, "mon");
+    CompletableFuture<Void> pause = new CompletableFuture<>();
+    InvocationHandler slowDeletes =
+        (_, method, arguments) ->
+            method.getName().equals("delete")
+                ? pause.thenCompose(_ -> jobs.store.delete(keysIn(arguments[0])))
+                : method.invoke(jobs.store, arguments);
+    Class<?>[] type = {Store.class};
+    Store store = (Store) Proxy.newProxyInstance(getClass().getClassLoader(), type, slowDeletes);
+    CompletableFuture<Void> erasure = startErasing(store, "again");
+    jobs.loop.advance(100);
+
+    jobs.prepare("again", "'append': true, " + SECRET, "tue");
+    pause.complete(null);
+    jobs.loop.await(erasure);
+
+    assertThat(jobs.keys("imports/inputs/.*")).hasSize(1);
+  }
+
+  private static List<String> keysIn(Object list) {
+    return ((List<?>) list).stream().map(String.class::cast).toList();
+  }
+
+  @Test
+  void anotherTableKeepsItsInputsThoughItIsRenamedMeanwhile() {
+    jobs.load("first", SECRET, "mon");
+    jobs.loop.advance(5_000);
+    TestNode eraser = new TestNode(jobs.loop, jobs.store);
+    CompletableFuture<Void> pause = eraser.store.holdReads(HEAD);
+    CompletableFuture<Void> erasure = startErasingAnotherTable(eraser);
+    jobs.loop.advance(1_000);
+    assertThat(erasure).isNotDone();
+
+    assertThat(node.rename("history", "current")).isEmpty();
+    pause.complete(null);
+    jobs.loop.await(erasure);
+
+    assertThat(holders()).isNotEmpty();
+  }
+
+  @Test
+  void soDoesOneWhoseHeadIsDamaged() {
+    jobs.load("first", SECRET, "mon");
+    jobs.loop.advance(5_000);
+    damageTheHead();
+
+    jobs.loop.await(startErasingAnotherTable(new TestNode(jobs.loop, jobs.store)));
+
+    assertThat(holders()).isNotEmpty();
+  }
+
+  @Test
+  void aDamagedHeadSparesNoImportThatNeverMadeItsTable() {
+    jobs.load("first", "'inputs': ['/other']", "mon");
+    String columns = node.table("GET").at("/metadata/schemas/0").toString();
+    node.ask(
+        "PUT given-up",
+        json("{'table': 'fleet.never', 'parts': 1, " + SECRET + ", 'schema': " + columns + "}"));
+    node.ask("POST given-up/abort");
+    jobs.loop.advance(5_000);
+    assertThat(holders()).isNotEmpty();
+    damageTheHead();
+
+    jobs.loop.await(startErasingAnotherTable(new TestNode(jobs.loop, jobs.store)));
+
+    assertThat(holders()).isEmpty();
+  }
+
+  private void damageTheHead() {
+    byte[] whole = jobs.store.get(HEAD).join().orElseThrow().bytes();
+    jobs.store.put(HEAD, Unpooled.wrappedBuffer(whole, 0, whole.length - 20)).join();
+  }
+
+  private CompletableFuture<Void> startErasingAnotherTable(TestNode eraser) {
+    TableRef other = new TableRef(new UUID(1, 1), TableName.parse("fleet.other"));
+    Storage storage = new Storage(jobs.loop, jobs.store);
+    return new Redaction(
+            jobs.loop,
+            storage,
+            other,
+            () -> completedFuture(List.of()),
+            eraser.tables.erasures()::liveTables)
+        .run();
+  }
+
+  @Test
   void aCommitThatRacesItBringsNoPathBack() {
     jobs.load("first", SECRET, "mon");
     jobs.prepare("racing", "'new_files': true, 'inputs': ['/other']", "tue");
@@ -232,7 +326,7 @@ class ErasedInputsTest {
         .run();
   }
 
-  private CompletableFuture<Set<UUID>> liveTables() {
+  private CompletableFuture<LiveTables> liveTables() {
     return node.tables.erasures().liveTables();
   }
 

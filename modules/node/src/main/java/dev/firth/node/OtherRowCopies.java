@@ -15,10 +15,9 @@ import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.tables.Membership;
 import dev.firth.tables.Peer;
+import dev.firth.tables.erasure.LiveTables;
 import dev.firth.wire.TableRef;
 import java.util.List;
-import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -58,7 +57,7 @@ record OtherRowCopies(Loop loop, Storage storage, Membership nodes, Peers peers)
   public CompletableFuture<Void> redactImports(
       TableRef table,
       Supplier<CompletableFuture<List<String>>> openImports,
-      Supplier<CompletableFuture<Set<UUID>>> liveTables) {
+      Supplier<CompletableFuture<LiveTables>> liveTables) {
     return new Redaction(loop, storage, table, openImports, liveTables).run();
   }
 }

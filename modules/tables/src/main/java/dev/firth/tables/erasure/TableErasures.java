@@ -2,6 +2,7 @@ package dev.firth.tables.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.firth.runtime.Futures;
 import dev.firth.store.Feature;
 import dev.firth.tables.Head;
 import dev.firth.tables.StreamTable;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -135,14 +137,31 @@ public final class TableErasures {
         .thenCompose(reach -> reach.unreached(uris));
   }
 
-  /** The UUIDs of all the tables whose heads can be read. */
-  public CompletableFuture<Set<UUID>> liveTables() {
+  /** Reads all heads, and again those that change meanwhile, as in a rename. */
+  public CompletableFuture<LiveTables> liveTables() {
     Set<UUID> found = new HashSet<>();
+    Predicate<Head> note =
+        head -> {
+          if (head.table() != null) {
+            found.add(head.table().uuid());
+          }
+          return false;
+        };
     return context
         .heads()
         .listing()
-        .names(Keys.HEADS, head -> head.table() != null && found.add(head.table().uuid()))
-        .thenApply(_ -> found);
+        .stable(Keys.HEADS, note)
+        .thenApply(
+            unreadable ->
+                (table, wasMade) ->
+                    found.contains(table) || !wasMade || unreadable.isEmpty()
+                        ? completedFuture(found.contains(table))
+                        : hasMetadata(table));
+  }
+
+  private CompletableFuture<Boolean> hasMetadata(UUID table) {
+    return Futures.map(Keys.metaFolders(table), folder -> context.storage().listPage(folder, ""))
+        .thenApply(pages -> pages.stream().anyMatch(page -> !page.isEmpty()));
   }
 
   /** Empty if the table has no log, or needs no root. */
