@@ -14,4 +14,6 @@
 
 **Cost.** Such a file is copied once in each age until its last row's time has come. A look at a file that is not yet due takes one more listing, for the time at which it was written.
 
+**What is left.** Once the last row's time has come, the file waits for that row as any other does. Its oldest row can then reach three times the age. Splitting such files too would copy every file of a fleet that has one clock in 1970 and one an hour fast, so I did not build it. `RetentionTest.norDoTheLastOfThem` is expected to fail.
+
 **Test:** `RetentionTest.rowsOfEveryHourToComeKeepNoOtherForTwiceItsAge`. Its case of one flush failed before. That of a hundred guards the merging of future files.

@@ -44,6 +44,7 @@ It replaces `CompactionTest.rowsAreNotMergedWithMuchNewerOnes...` rightly. That 
 | Three overlapping erasures after a delete by PyIceberg, with four kills | As each ended, no object and no follower had its rows. All other rows kept their offsets. |
 | The same without kills, but a tag holds the first until the forced third expires the history | The same |
 | 0.6.0 killed with erasures in `rewriting`, `expiring` and `deleting`; then today's node, level 8 and a second erasure of each table | The same |
+| Three overlapping erasures after Spark had updated rows to match, in both of its modes, with and without a tag | No erased row was followed or found, and the tables were right. Followers lost the offsets up to 30 of 40, or all with merge-on-read, as the manual warns. |
 | 300 s of streams, Spark, PyIceberg, followers, retention and a short history, with kills and pauses | No problem in 32 checks |
 | A Kafka group two thirds of its retention behind | It got all 68 records |
 
