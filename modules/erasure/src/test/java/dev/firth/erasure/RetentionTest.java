@@ -114,18 +114,6 @@ class RetentionTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 100})
   void rowsOfEveryHourToComeKeepNoOtherForTwiceItsAge(int flushes) {
-    assertHourlyRowsGoInTime(flushes, 90);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A file is no longer split once the time of its last row has come",
-      withExceptions = AssertionError.class)
-  void norDoTheLastOfThem() {
-    assertHourlyRowsGoInTime(1, 108);
-  }
-
-  private void assertHourlyRowsGoInTime(int flushes, int hours) {
     Engine engine = new Engine(node, TEN_HOURS);
     IntStream.range(0, 100)
         .boxed()
@@ -133,12 +121,25 @@ class RetentionTest {
         .values()
         .forEach(rows -> node.write(SELF, rows));
 
-    for (int hour = 1; hour < hours; hour++) {
+    for (int hour = 1; hour < 90; hour++) {
       node.loop.advance(HOUR_MS);
       List<Integer> left = engine.numbers();
       assertThat(left).containsAll(IntStream.range(Math.max(0, hour - 9), 100).boxed().toList());
       assertThat(Collections.min(left)).as("after %d hours", hour).isGreaterThan(hour - 22);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A file is no longer split once the time of its last row has come",
+      withExceptions = AssertionError.class)
+  void norDoTheLastOfThem() {
+    Engine engine = new Engine(node, TEN_HOURS);
+    node.write(SELF, IntStream.range(0, 19).mapToObj(n -> row(n, -n)).collect(joining()));
+
+    node.loop.advance(22 * HOUR_MS);
+
+    assertThat(engine.numbers()).doesNotContain(0);
   }
 
   @Test
