@@ -275,6 +275,14 @@ def test_sparks_empty_overwrite_and_truncation_remove_the_right_rows_or_none(
             empty.write.insertInto(name, overwrite=True)
         assert numbers(cluster, table, 0) == [7, 8]
 
+        # Nor is a search for whole files, once the load has served a query.
+        spark.sql(f"EXPLAIN DELETE FROM {name} WHERE n = 7").collect()
+        with pytest.raises(Exception, match="may have arrived while it ran"):
+            empty.write.insertInto(name, overwrite=True)
+        with pytest.raises(Exception, match="REFRESH TABLE"):
+            spark.sql(f"TRUNCATE TABLE {name}")
+        assert numbers(cluster, table, 0) == [7, 8]
+
 
 def test_sparks_ordinary_statements_work_on_a_partitioned_table(
     cluster: DevCluster, table: str

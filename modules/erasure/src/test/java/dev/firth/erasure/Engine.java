@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.iceberg.BaseTable;
@@ -51,6 +52,7 @@ import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /** An outside engine: Iceberg's own library, reading and committing through the node's catalog. */
 final class Engine implements TableOperations {
@@ -70,6 +72,9 @@ final class Engine implements TableOperations {
 
   /** Whether its commits replace the table, and so require nothing of the main branch. */
   boolean replaces;
+
+  /** Dates its snapshots, in place of the machine's clock. */
+  @Nullable LongSupplier clock;
 
   /** The rights of its token. */
   Access access = Access.OPEN;
@@ -332,6 +337,9 @@ final class Engine implements TableOperations {
     beforeCommit = () -> {};
     once.run();
     String json = UpdateTableRequestParser.toJson(request);
+    if (clock != null) {
+      json = json.replaceAll("(\"timestamp-ms\":)\\d+", "$1" + clock.getAsLong());
+    }
     if (headers.containsKey("user-agent")) {
       // It plays another library, which does not put the Java one's name in its summaries.
       json = json.replace("iceberg-version", "library");

@@ -23,6 +23,7 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -255,10 +256,117 @@ class EngineOverwritesTest {
     flush(11);
     assertThatThrownBy(truncation(cached)::commit).hasMessageContaining(UNSEEN);
 
-    cached.reportFileMatch("job");
-    truncation(cached).commit();
+    Engine next = engine.load();
+    next.reportFileMatch("job");
+    truncation(next).commit();
     flush(12);
+    assertThatThrownBy(truncation(next)::commit).hasMessageContaining(UNSEEN);
+  }
+
+  /** EXPLAIN DELETE searches so, and so does a rewrite that then finds nothing to do. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSearchForWholeFilesDoesNotVouchForAFrameOfTheSameLoad(boolean streams) throws IOException {
+    Engine table = streams ? engine : withoutStreams();
+    table.table().updateSchema().addColumn("more", Types.IntegerType.get()).commit();
+    table.table().newAppend().appendFile(table.upload("read", 1)).commit();
+    Engine cached = table.load();
+    cached.reportQuery("job", 1);
+    cached.reportFileMatch("job");
+    table.table().newAppend().appendFile(table.upload("later", 2)).commit();
+
     assertThatThrownBy(truncation(cached)::commit).hasMessageContaining(UNSEEN);
+    assertThat(table.numbers()).containsExactly(0, 0, 1);
+
+    Engine fresh = table.load();
+    fresh.reportFileMatch("job");
+    truncation(fresh).commit();
+    assertThat(table.numbers()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A query, a new load and a TRUNCATE send the same requests",
+      withExceptions = AssertionError.class)
+  void aSearchForWholeFilesDoesNotVouchForAFrameOfAnEarlierLoad() {
+    flush(10);
+    engine.load().reportQuery("job", 1);
+    flush(11);
+    Engine cached = engine.load();
+    cached.reportFileMatch("job");
+
+    var _ = catchThrowable(truncation(cached)::commit);
+
+    assertThat(engine.numbers()).contains(11);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing but a scan's report ties a load to an application",
+      withExceptions = AssertionError.class)
+  void anOverwriteIsHeldToAnEarlierLoadWhoseScanWasNeverReported() throws IOException {
+    flush(10);
+    engine.load().rows();
+    flush(11);
+
+    var _ = catchThrowable(overwriteAll(engine.load())::commit);
+
+    assertThat(engine.numbers()).contains(11);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Under a table's first schema, a search for whole files looks like a query",
+      withExceptions = IllegalStateException.class)
+  void anApplicationsSecondDeleteRemovesANewFileUnderTheFirstSchema() throws IOException {
+    Engine table = withoutStreams();
+    for (String file : List.of("first", "second")) {
+      table.table().newAppend().appendFile(table.upload(file, 1)).commit();
+      Engine loaded = table.load();
+      loaded.reportFileMatch("job");
+      truncation(loaded).commit();
+    }
+
+    assertThat(table.numbers()).isEmpty();
+  }
+
+  @Test
+  void aStatedSnapshotHoldsAgainstTheApplicationsOwnAppends() throws IOException {
+    flush(10);
+    long read = engine.table().currentSnapshot().snapshotId();
+    bySpark(engine.load().table().newAppend()).appendFile(engine.upload("own", 2)).commit();
+
+    assertThatThrownBy(overwriteAll(engine.load()).set("firth.read-snapshot", "" + read)::commit)
+        .hasMessageContaining(UNSEEN);
+    assertThat(engine.numbers()).containsExactly(0, 1, 10);
+  }
+
+  /** Such as its sink, another user of a shared Spark, or another program with the same library. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOverwriteRemovesNothingThatALikeWriterAddedWhileItRan(boolean spark) throws IOException {
+    flush(10);
+    Engine loaded = engine.load();
+    var overwrite = loaded.table().newOverwrite().overwriteByRowFilter(Expressions.alwaysTrue());
+    overwrite.addFile(engine.upload("result", 1));
+    var append = engine.load().table().newAppend().appendFile(engine.upload("beside", 2));
+    (spark ? bySpark(append) : append).commit();
+
+    assertThatThrownBy((spark ? bySpark(overwrite) : overwrite)::commit)
+        .hasMessageContaining(UNSEEN);
+    assertThat(engine.numbers()).containsExactly(0, 1, 10);
+  }
+
+  @Test
+  void anOverwriteRemovesWhatWasAddedThroughItsOwnCachedLoad() throws IOException {
+    flush(10);
+    Engine cached = engine.load();
+    cached.reportQuery("job", 1);
+    bySpark(cached.table().newAppend()).appendFile(engine.upload("own", 2)).commit();
+
+    overwriteAll(cached).commit();
+
+    assertThat(engine.numbers()).containsExactly(0);
   }
 
   @ParameterizedTest
@@ -341,7 +449,7 @@ class EngineOverwritesTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anOverwriteRemovesItsOwnAppendsAndNoOtherEngines(boolean streams) throws IOException {
-    Engine table = streams ? engine : new Engine(new OneNode(HOUR_MS), Map.of());
+    Engine table = streams ? engine : withoutStreams();
     table.table().newAppend().appendFile(table.upload("first", 1)).commit();
     table.load().reportQuery("job", 1);
     bySpark(table.load().table().newAppend()).appendFile(table.upload("own", 2)).commit();
@@ -677,6 +785,10 @@ class EngineOverwritesTest {
 
     engine.table().newOverwrite().deleteFile(later).addFile(copy).commit();
     assertThat(engine.numbers()).containsExactly(0, 10);
+  }
+
+  private static Engine withoutStreams() {
+    return new Engine(new OneNode(HOUR_MS), Map.of());
   }
 
   private OverwriteFiles overwriteAll() throws IOException {

@@ -4,11 +4,13 @@ import static dev.firth.erasure.OneNode.EVENTS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.firth.tables.ImportTables;
 import dev.firth.tables.iceberg.Definition;
 import dev.firth.tables.iceberg.Keys;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -22,6 +24,9 @@ import org.apache.iceberg.Transaction;
 import org.apache.iceberg.Transactions;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Engines overwrite a table that takes imports, and no streams. */
 class OverwritesOfImportsTest {
@@ -29,6 +34,7 @@ class OverwritesOfImportsTest {
 
   private final OneNode node = new OneNode(3_600_000);
   private final Engine engine = new Engine(node, Map.of());
+  private long trinoAheadMs;
 
   @Test
   void anOverwriteRemovesTheImportsThatItHasRead() throws IOException {
@@ -93,12 +99,73 @@ class OverwritesOfImportsTest {
     assertThat(rowsByFile()).containsExactly(2L, 3L);
   }
 
+  /** The refusal is no conflict, or Trino would try again until its clock no longer showed. */
+  @ParameterizedTest
+  @ValueSource(longs = {4_000, 60_000, 7_200_000})
+  void norOneThatCameWhileItWasQueuedThoughItsClockIsAhead(long aheadMs) throws IOException {
+    trinoAheadMs = aheadMs;
+    long receivedMs = node.loop.wallMs();
+    node.loop.advance(1_000);
+    load(2);
+    node.loop.advance(30_000);
+
+    assertThatThrownBy(() -> replaceInTrino(receivedMs, () -> {}))
+        .hasMessageContainingAll(UNSEEN, "BadRequestException");
+    assertThat(rowsByFile()).containsExactly(2L);
+
+    replaceInTrino(node.loop.wallMs(), () -> {});
+    assertThat(rowsByFile()).containsExactly(1L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A commit that was long on its way hides that much of its clock's error",
+      withExceptions = AssertionError.class)
+  void norIfItsCommitIsAlsoDelayed() {
+    trinoAheadMs = 10_000;
+    long receivedMs = node.loop.wallMs();
+    node.loop.advance(1_000);
+    load(2);
+
+    var _ = catchThrowable(() -> replaceInTrino(receivedMs, () -> node.loop.advance(10_000)));
+
+    assertThat(rowsByFile()).contains(2L);
+  }
+
+  @Test
+  void trinoReplacesOnlyWhatItsEarlierStatementsInserted() throws IOException {
+    insertInTrino(2);
+    replaceInTrino(node.loop.wallMs(), () -> {});
+
+    long receivedMs = node.loop.wallMs();
+    node.loop.advance(2_000);
+    insertInTrino(3);
+    assertThatThrownBy(() -> replaceInTrino(receivedMs, () -> {})).hasMessageContaining(UNSEEN);
+
+    assertThatThrownBy(() -> replaceInTrino(node.loop.wallMs(), () -> insertInTrino(4)))
+        .hasMessageContaining(UNSEEN);
+    assertThat(rowsByFile()).containsExactly(1L, 3L, 4L);
+  }
+
+  private void insertInTrino(int rows) {
+    Engine other = engine.on("events");
+    other.clock = () -> node.loop.wallMs() + trinoAheadMs;
+    try {
+      other.table().newAppend().appendFile(other.upload("insert-" + rows, rows)).commit();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The time is by the node's clock. */
   private void replaceInTrino(long receivedMs, Runnable meanwhile) throws IOException {
     String second =
         DateTimeFormatter.ofPattern("uuuuMMdd_HHmmss")
             .withZone(ZoneOffset.UTC)
-            .format(Instant.ofEpochMilli(receivedMs));
-    DataFile file = engine.upload("replacement", 1);
+            .format(Instant.ofEpochMilli(receivedMs + trinoAheadMs));
+    long writtenMs = node.loop.wallMs() + trinoAheadMs;
+    engine.clock = () -> writtenMs;
+    DataFile file = engine.upload(node.loop.nonce(), 1);
     TableMetadata base = engine.refresh();
     Transaction replace =
         Transactions.replaceTableTransaction(

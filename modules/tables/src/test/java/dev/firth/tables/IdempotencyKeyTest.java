@@ -9,6 +9,7 @@ import dev.firth.tables.iceberg.Keys;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.catalog.Namespace;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,34 @@ class IdempotencyKeyTest extends HistoryFixture {
     tag("t");
 
     assertThat(twice(commit)).containsOnly(409);
+    assertThat(cluster.read().properties()).doesNotContainKey("a");
+  }
+
+  @Test
+  void norIsAFirstCopyThatWasOnItsWayToTheCommitter() {
+    table = cluster.create(1);
+    stream(1);
+    long now = cluster.read().currentSnapshot().snapshotId();
+    Map<String, ?> tagged =
+        Map.of("type", "assert-ref-snapshot-id", "ref", "t", "snapshot-id", now);
+    TestNode committer = cluster.committer();
+    ApiRequest commit = keyed("POST", EVENTS, set("a", "1", List.of(tagged)));
+    cluster.linksCut = true;
+    var first = cluster.node(1 - cluster.nodes.indexOf(committer)).tables.catalog().handle(commit);
+    while (cluster.held.isEmpty()) {
+      cluster.loop.advance(10);
+    }
+    List<Supplier<?>> delayed = List.copyOf(cluster.held);
+    cluster.linksCut = false;
+
+    assertThat(committer.handle(commit).status()).isEqualTo(409);
+    tag("t");
+    assertThat(first).isNotDone();
+    for (Supplier<?> call : delayed) {
+      var _ = call.get();
+    }
+
+    assertThat(cluster.loop.await(first).status()).isEqualTo(409);
     assertThat(cluster.read().properties()).doesNotContainKey("a");
   }
 

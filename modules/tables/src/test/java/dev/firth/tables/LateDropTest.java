@@ -33,6 +33,18 @@ final class LateDropTest {
     assertThat(cluster.node(0).load(Map.of()).status()).isEqualTo(200);
   }
 
+  /** Without a purge the head keeps no trace of the old table, and so cannot answer for it. */
+  @Test
+  void soDoesOneThatLeavesTheFiles() {
+    Map<String, String> old = Map.of("tableUuid", cluster.create(1).ref().uuid().toString());
+    assertThat(drop(cluster.node(0), old, false).status()).isEqualTo(204);
+    assertThat(drop(cluster.node(1), old, false).status()).isEqualTo(204);
+    cluster.create(1);
+
+    assertThat(drop(cluster.node(1), old, false).status()).isEqualTo(404);
+    assertThat(cluster.node(0).load(Map.of()).status()).isEqualTo(200);
+  }
+
   @Test
   void aDropByNameWhoseClientHasHungUpIsNotMade() {
     cluster.create(1);

@@ -384,6 +384,24 @@ final class OutsideCommitTest {
   }
 
   @Test
+  void anEnginesFastClockDoesNotDateItsNewTableInTheFuture() {
+    cluster.stepNodesClocks(System.currentTimeMillis() - cluster.loop.wallMs() - 30_000);
+    catalog.createNamespace(Namespace.of("fleet"));
+    Transaction staged = catalog.buildTable(EVENTS, TestCluster.SCHEMA).createTransaction();
+    staged
+        .newAppend()
+        .appendFile(cluster.file(PartitionSpec.unpartitioned(), "elsewhere/", 7).build())
+        .commit();
+
+    staged.commitTransaction();
+
+    Table made = cluster.read();
+    assertThat(made.currentSnapshot().timestampMillis())
+        .isEqualTo(made.history().getLast().timestampMillis())
+        .isLessThanOrEqualTo(cluster.loop.wallMs());
+  }
+
+  @Test
   void aStagedTableCanTakeStreamsAtOnceAndAPlainOneLater() {
     catalog.createNamespace(Namespace.of("fleet"));
     Transaction staged =

@@ -60,6 +60,8 @@ final class UnseenRows {
   private static final DateTimeFormatter TRINO_TIME =
       DateTimeFormatter.ofPattern("uuuuMMdd_HHmmss").withZone(ZoneOffset.UTC);
 
+  private static final long TRINO_TICK_MS = 1_000;
+
   /** Newer Sparks count what these statements did. They remove only the files that they read. */
   private static final Pattern ROW_LEVEL = Pattern.compile("spark\\.(merge-into|update|delete)\\.");
 
@@ -151,7 +153,7 @@ final class UnseenRows {
     return new FirthException(
         ErrorCode.CONFLICT,
         ("This statement would remove rows of %s that may have arrived while it ran, or since its application first read the table. %s. "
-                + "After a query, run it in a new application, or use UPDATE, MERGE or a DELETE whose condition names a column that is not a partition's. "
+                + "After a query, run it in a new application, or use UPDATE or MERGE. A DELETE also passes if its condition names a column that is not a partition's, and the table takes streams or has been written since a change of its schema. "
                 + "An overwrite can also state the ID of the snapshot that it read, as the snapshot property %s. That snapshot must still exist, so tag it for a long job")
             .formatted(name, advice, READ_SNAPSHOT));
   }
@@ -175,11 +177,10 @@ final class UnseenRows {
 
   private CompletableFuture<Verdict> check(Snapshot snapshot) {
     if (summary(snapshot).get(READ_SNAPSHOT) instanceof String stated) {
-      return refuseAfter(sequenceOf(stated), snapshot);
+      return refuseAfter(sequenceOf(stated), _ -> true, snapshot);
     }
     if (snapshot.parentId() == null && summary(snapshot).get(TRINO_QUERY) instanceof String id) {
-      long numbered = snapshot.sequenceNumber() - 1;
-      return refuseAfter(Math.max(seenByAll, Math.min(readByTrino(id), numbered)), snapshot);
+      return checkTrinosReplacement(id, snapshot);
     }
     Application scans =
         head.hold().applications().of(snapshot, context.loop().wallMs()).orElse(null);
@@ -200,7 +201,10 @@ final class UnseenRows {
             : Math.max(load.sequence(), seenByAll);
     if (scans != null && scans.deleters().contains(load.id()) && isDelete(snapshot)) {
       // No overwrite looks for whole files, so this is a delete, which takes effect at its commit.
-      return completedFuture(Verdict.COMMIT);
+      // But a load that has also served a query is cached, and the search may be an earlier one's.
+      boolean mayBeCached =
+          head.progress().buckets() == 0 ? hasRead : scans.readers().contains(load.id());
+      return mayBeCached ? refuseAfter(loaded, snapshot) : completedFuture(Verdict.COMMIT);
     }
     if (scans != null && scans.loads().containsKey(load.id())) {
       return refuseAfter(loaded, snapshot);
@@ -214,13 +218,31 @@ final class UnseenRows {
 
   /**
    * Trino reads nothing before it has the statement, and numbers a replacement as it begins to run
-   * it. This bound covers the time in its queue, and the number holds whatever its clock says.
+   * it. The time covers the wait in its queue, and the number holds whatever its clock says. The
+   * snapshot is dated by that clock too, which shows by how much it is at least ahead.
    */
-  private long readByTrino(String queryId) {
+  private CompletableFuture<Verdict> checkTrinosReplacement(String queryId, Snapshot snapshot) {
+    long aheadMs = Math.max(0, snapshot.timestampMillis() - context.loop().wallMs());
+    long receivedMs = receivedByTrino(queryId) - aheadMs;
+    long numbered = snapshot.sequenceNumber() - 1;
+    long read = Math.min(numbered, VersionTimes.sequenceAt(metadata, receivedMs));
+    // Its previous statement may have ended in the same second, and is dated by the same clock.
+    long ownMs = receivedMs + TRINO_TICK_MS + Math.min(aheadMs, OutsideCommit.CLOCK_ERROR_MS);
+    long ownRead = Math.min(numbered, VersionTimes.sequenceAt(metadata, ownMs));
+    Predicate<Snap> counts = one -> one.sequence() > ownRead || !hasSameWriter(one, snapshot);
+    if (hasArrived(Math.max(seenByAll, read), counts)) {
+      // Trino would repeat the commit after a conflict, and its date would then hide the error.
+      throw new FirthException(
+          ErrorCode.INVALID,
+          "This statement would remove rows of %s that may have arrived while it ran, or in the second before. Run it again"
+              .formatted(table.ref().name()));
+    }
+    return completedFuture(Verdict.COMMIT);
+  }
+
+  private static long receivedByTrino(String queryId) {
     try {
-      long receivedMs =
-          Instant.from(TRINO_TIME.parse(queryId, new ParsePosition(0))).toEpochMilli();
-      return VersionTimes.sequenceAt(metadata, receivedMs);
+      return Instant.from(TRINO_TIME.parse(queryId, new ParsePosition(0))).toEpochMilli();
     } catch (DateTimeException e) {
       return 0;
     }
@@ -260,17 +282,27 @@ final class UnseenRows {
 
   /** An application knows its own versions, or it could not query, insert and then overwrite. */
   private CompletableFuture<Verdict> refuseAfter(long seen, Snapshot snapshot) {
-    return refuseAfter(seen, one -> !hasSameWriter(one, snapshot), snapshot);
+    return refuseAfter(seen, one -> !hasSameWriter(one, snapshot) || isConcurrent(one), snapshot);
+  }
+
+  /** Whether a version came after the commit's load, and through another. */
+  private boolean isConcurrent(Snap version) {
+    return load != null
+        && version.sequence() > load.sequence()
+        && !load.id().equals(version.summary().path(Snap.LOAD).textValue());
+  }
+
+  private boolean hasArrived(long seen, Predicate<Snap> counts) {
+    return main.stream()
+        .filter(one -> one.sequence() > seen)
+        .filter(one -> one.appends() || one.changesRows() || one.isTakenOver())
+        .anyMatch(counts);
   }
 
   /** Once rows have arrived, any newer file may hold them, since engines copy rows too. */
   private CompletableFuture<Verdict> refuseAfter(
       long seen, Predicate<Snap> counts, Snapshot snapshot) {
-    boolean arrived =
-        main.stream()
-            .filter(one -> one.sequence() > seen)
-            .filter(one -> one.appends() || one.changesRows() || one.isTakenOver())
-            .anyMatch(counts);
+    boolean arrived = hasArrived(seen, counts);
     CompletableFuture<Boolean> unseen =
         !arrived || snapshot.parentId() == null
             ? completedFuture(arrived)

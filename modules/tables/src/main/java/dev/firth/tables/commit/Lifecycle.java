@@ -13,13 +13,13 @@ import dev.firth.tables.iceberg.Definition;
 import dev.firth.tables.iceberg.Keys;
 import dev.firth.tables.iceberg.Metadata;
 import dev.firth.tables.rules.NewTable;
+import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.tables.rules.TableRules;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import dev.firth.wire.Timeouts;
-import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -115,9 +115,7 @@ public final class Lifecycle {
                     "The table was not staged as " + name + ", or the name has been used since");
               }
               Metadata table = Metadata.of(TableRules.admit(name, context.root(), null, staged));
-              long lastMs = table.log().isEmpty() ? 0 : table.log().getLast().timestampMs();
-              byte[] json =
-                  table.withLogs(Math.max(nowMs, lastMs), table.log(), List.of()).toJson();
+              byte[] json = OutsideCommit.notAfter(nowMs, table).toJson();
               return new Change.Create(new String(json, UTF_8), vacancy.generation(), null);
             });
   }

@@ -45,6 +45,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** A table while a batch of changes is applied to it, in memory and off the loop. */
@@ -432,7 +433,8 @@ final class TableDraft {
           ErrorCode.CONFLICT, "An old version of " + name + " has just come back. Try again");
     }
     Metadata before = history.metadata();
-    Metadata after = commit.apply(name, uploads.root(), before, progress, nowMs);
+    Metadata after =
+        withLoad(commit.apply(name, uploads.root(), before, progress, nowMs), commit, outside);
     boolean rolledBack =
         !after.lineage().containsAll(before.current().stream().map(Snap::id).toList());
     if (rolledBack && outside.imports() != imported.count()) {
@@ -508,6 +510,18 @@ final class TableDraft {
     history.replace(before, after, progress);
     carry(positions);
     manifests = null;
+  }
+
+  /** An overwrite knows of the versions that were made through its own load, and of no others. */
+  private static Metadata withLoad(Metadata after, OutsideCommit commit, Change.Outside outside) {
+    if (!(outside.load() instanceof String load)) {
+      return after;
+    }
+    List<Long> added = commit.addedSnapshots().stream().map(Snapshot::snapshotId).toList();
+    return after.withSnapshots(
+        after.snapshots().stream()
+            .map(one -> added.contains(one.id()) ? one.withSummary(Map.of(Snap.LOAD, load)) : one)
+            .toList());
   }
 
   /**

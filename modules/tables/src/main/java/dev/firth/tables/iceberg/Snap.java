@@ -41,6 +41,9 @@ public record Snap(
   /** The field that marks a version in which an erasure has removed rows. */
   public static final String ERASURE = "firth.erasure";
 
+  /** The field with the ID of the load through which an engine made a snapshot, if it had one. */
+  public static final String LOAD = "firth.load";
+
   /** The field that names the parent which a version had before that expired. */
   private static final String FIRST_PARENT = "firth.first-parent-id";
 

@@ -34,7 +34,7 @@ import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 /** A commit by an Iceberg engine: requirements on the table, and updates to its metadata. */
 public final class OutsideCommit {
   /** How far apart two clocks may be that are both kept right. */
-  private static final long CLOCK_ERROR_MS = 1_000;
+  public static final long CLOCK_ERROR_MS = 1_000;
 
   private final UpdateTableRequest request;
   private final List<String> actions;
@@ -261,6 +261,22 @@ public final class OutsideCommit {
             update ->
                 update instanceof MetadataUpdate.RemoveSchemas
                     || update instanceof MetadataUpdate.RemovePartitionSpecs);
+  }
+
+  /** A table that an engine has made, with none of its versions dated in the future. */
+  public static Metadata notAfter(long nowMs, Metadata table) {
+    List<Metadata.Became> log =
+        table.log().stream()
+            .map(
+                entry ->
+                    entry.timestampMs() > nowMs + CLOCK_ERROR_MS
+                        ? new Metadata.Became(nowMs, entry.snapshotId())
+                        : entry)
+            .toList();
+    long lastMs = log.isEmpty() ? 0 : log.getLast().timestampMs();
+    return table
+        .withSnapshots(table.snapshots().stream().map(snap -> notAfter(nowMs, snap)).toList())
+        .withLogs(Math.max(nowMs, lastMs), log, List.of());
   }
 
   /** An engine's fast clock would hold all later versions in the future too. */
