@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from audit.checks.answers import waits
+from audit.checks.answers import HANDOFF_LIMIT, waits
 from audit.checks.facts import Facts, Violation
 from audit.record import Fault, Note, Produced, Reported
 
@@ -33,6 +33,8 @@ def check_roll(facts: Facts) -> Iterator[Violation]:
         if ended - began > ROLL_LIMIT and not excused:
             detail = f"{tag} waited {ended - began:.1f} s, from {facts.when(began)}"
             yield Violation("upgrade", LONG_WAIT, detail)
+            if ended - began > HANDOFF_LIMIT:
+                yield Violation("P6", "a write waited over 15 s without a fault", detail)
 
 
 def roll_reached(facts: Facts, counts: dict[str, int]) -> dict[str, int]:

@@ -35,3 +35,24 @@ CI runs none of the long scenarios, and they have not been run in their restored
 ## A known miss that no longer shows
 
 When half of the nodes stopped at once, a write had waited 4 s in one seed of 16, and `ResizingTest` expected that to fail. Its 19 seeds now pass, and so did 53 more. The longest wait in all 72 was 2.5 s. We did not trace which change did it. The test keeps its seeds and its limit of 3 s, and must now pass.
+
+## A second review
+
+Someone who had made neither the changes nor the repairs above read each against its history.
+
+| Test | Verdict |
+|---|---|
+| The rolling upgrade on 20 to 80 ms | Stricter than it ever was: it has Flight, and no excuse for the waking. |
+| The same on 50 to 200 ms | **Its expected failure could hide three others,** if a wait of over 5 s came in the same run: an audit that crashed halfway, which also exits with 1; a step that was never reached, such as the finish; and a Kafka record's wait of any length, since only the other writes were held to 15 s. Each now fails the test. A wait of 5 to 15 s still does not, so on this store the test guards the promise, and not the manual's figures. |
+| `next-fleet`, `next-fifth` | **Not as first written.** The 5 s had been put back after the committer's kill, but were taken from after the pause. Now as first written. |
+| `thousand`, the 3,000 tables, `slow-process`, `starved-process`, polling readers | As first written. The large scenarios' finer sampling stays, which eases nothing. |
+| The audit's erasures | Nearly as strict as no exemption. A row that leaves after the last load before its erasure's request passes, as the record cannot tell that from the erasure. |
+| Whole cells, and drops without a purge | As described. The refusal of a drop is allowed, not required. |
+| The committer's 4 s, the stream from a time, the slow manifests | The strict forms are there, and are expected to fail. |
+| `test_history`, the stale append, patient nodes | We agree with the above. |
+| Kafka's two doublings, which the list above leaves out | The paused parent lives on as an expected failure in `ParentsTest`. The key that moves late has no test: such a doubling is now refused without consent, and that is tested. |
+| Torn lines, also left out | Still easier, on purpose. A tear that leaves a valid file cannot be told from data. |
+| `InterleavedPartitionsTest` | **It had been eased** when it came to share `SmallHeap`: smaller objects, an old generation of 89 MiB for 67, and 480 MiB of direct memory for 100. It has its own flags again, and passes. |
+| `JsonRoomTest` | The same calls and assertion, now with a heap of 480 MiB, as a node has. The case that still fails has its own test. |
+
+Both rolling tests run today's code against itself without its highest level, so neither can show what 0.6.0 really does.

@@ -63,11 +63,21 @@ class ExtremeTablesTest {
   @MethodSource("seeds")
   void everyRowOutlivesAFlushAndAMergeInASmallHeap(long seed, @TempDir Path folder)
       throws Exception {
-    String printed = SmallHeap.run(HEAP_MIB, ExtremeTablesTest.class, seed, folder, HEAP_MIB);
+    String printed = runIn(HEAP_MIB, seed, folder);
     if (printed.contains(REFUSED)) {
-      printed = SmallHeap.run(LARGER_MIB, ExtremeTablesTest.class, seed, folder, LARGER_MIB);
+      printed = runIn(LARGER_MIB, seed, folder);
     }
     assertThat(printed).contains("held");
+  }
+
+  private static String runIn(int heapMiB, long seed, Path folder) throws Exception {
+    List<String> memory =
+        List.of(
+            "-Xmx" + heapMiB + "m",
+            "-XX:MaxDirectMemorySize=480m",
+            "-XX:NewRatio=8",
+            "-XX:+UseCompactObjectHeaders");
+    return SmallHeap.run(memory, ExtremeTablesTest.class, seed, folder, heapMiB);
   }
 
   static void main(String[] arguments) throws IOException {

@@ -22,7 +22,8 @@ class InterleavedPartitionsTest {
   @ParameterizedTest
   @CsvSource({"2, 4000000", "5000, 4000000"})
   void rowsThatTakeTurnsAmongPartitionsFitASmallHeap(int partitions, int rows) throws Exception {
-    assertThat(SmallHeap.run(100, InterleavedPartitionsTest.class, partitions, rows))
+    assertThat(
+            SmallHeap.run(List.of("-Xmx100m"), InterleavedPartitionsTest.class, partitions, rows))
         .contains("%d files of %2$d to %2$d rows".formatted(partitions, rows / partitions));
   }
 

@@ -13,12 +13,12 @@ final class SmallHeap {
   private SmallHeap() {}
 
   /** Answers with what it printed, and fails unless it ends well. */
-  static String run(int heapMiB, Class<?> main, Object... arguments)
+  static String run(List<String> memoryOptions, Class<?> main, Object... arguments)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("-Xmx" + heapMiB + "m", "-XX:MaxDirectMemorySize=480m"));
-    command.addAll(List.of("-XX:+UseSerialGC", "-XX:NewRatio=8", "-XX:+UseCompactObjectHeaders"));
+    command.add("-XX:+UseSerialGC");
+    command.addAll(memoryOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
     for (Object argument : arguments) {
       command.add(argument.toString());

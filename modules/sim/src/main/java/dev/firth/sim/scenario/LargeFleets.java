@@ -27,9 +27,9 @@ final class LargeFleets {
         trial -> {
           trial.run(5_000);
           Troubles.pause(trial, trial.ownerOf(trial.hottest()), 30_000);
-          trial.run(15_000);
-          Troubles.kill(trial, trial.committerOf(trial.hottest().table));
           trial.run(20_000);
+          Troubles.kill(trial, trial.committerOf(trial.hottest().table));
+          trial.run(15_000);
           killAtOnce(trial, nodes / 10);
           trial.run(25_000);
         });
