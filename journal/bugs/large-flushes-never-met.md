@@ -15,7 +15,7 @@ A second shortcut had the same fault in a milder form. Flushes that *seemed* to 
 | Delete the second shortcut altogether | Built first. All heirs of a small table then sent their rescue to one node, so heirs that were paused in turn each cost a wait: rows took 12.5 s, and two more failures added 2.5 s where they had added under 1 s. |
 | **Keep the shortcut, and ask the committer's own `Cuts` whether the flushes make a version alone** | Those stories pass again. The sender's test can no longer differ from the committer's. |
 
-**Fix.** Flushes go to the head's committers whatever their size, and `Change.Claim` is gone. Parts need level 8. Below it a large offer is one call, which a node of 0.6.0 takes up to 64 MiB. A sole owner is now excused without limit only while it is at work on a swap, since one that has just moved buckets away also looks sole.
+**Fix.** Flushes go to the head's committers whatever their size, and `Change.Claim` is gone. A node of 0.6.0 knows no parts, and [gets a large offer in one call](large-flush-waited-for-the-level.md), of up to 64 MiB. A sole owner is now excused without limit only while it is at work on a swap, since one that has just moved buckets away also looks sole.
 
 A table whose rows are over 10 s old now says why, every 30 s in each owner's log, and under `LATE TABLE` in `firth status`. A committer's interim answer names the bucket that it waits for.
 

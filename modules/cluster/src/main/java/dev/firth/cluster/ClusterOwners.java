@@ -6,6 +6,7 @@ import dev.firth.cluster.membership.Health;
 import dev.firth.cluster.membership.Links;
 import dev.firth.cluster.membership.NodeRecord;
 import dev.firth.cluster.membership.Rendezvous;
+import dev.firth.store.Feature;
 import dev.firth.tables.Evidence;
 import dev.firth.tables.Owners;
 import dev.firth.tables.Peer;
@@ -94,6 +95,12 @@ final class ClusterOwners implements Owners {
         .filter(health::seemsWell)
         .map(member -> health.outOfReach(member) ? Condition.OUT_OF_REACH : Condition.WELL)
         .orElse(Condition.UNWELL);
+  }
+
+  @Override
+  public boolean understands(String incarnation, Feature feature) {
+    Optional<Member> member = current().roster.member(incarnation);
+    return member.isPresent() && member.get().highestLevel() >= feature.level();
   }
 
   @Override

@@ -8,7 +8,7 @@ public enum Feature {
   /** An erasure may keep copies for followers while others of its table are under way. */
   COPIES_BESIDE_ERASURES(8),
 
-  /** An offer of flushes may reach its committer in several calls. */
+  /** Every committer takes an offer of flushes in several calls. */
   OFFERS_IN_PARTS(8);
 
   private final int level;

@@ -1,5 +1,6 @@
 package dev.firth.tables;
 
+import dev.firth.store.Feature;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,11 @@ public interface Membership {
   /** What this node believes of an incarnation now. It is only advice, and costs no request. */
   default Condition condition(String incarnation) {
     return Condition.WELL;
+  }
+
+  /** Whether an incarnation is known to run a release with a feature, whatever the level is. */
+  default boolean understands(String incarnation, Feature feature) {
+    return false;
   }
 
   /** Whether an incarnation has just answered any request of this node's. */

@@ -17,6 +17,7 @@ import org.apache.iceberg.Metrics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A version's flushes meet at one committer, whatever their size and whoever sends them. */
 final class OneCommitterTest {
@@ -25,12 +26,29 @@ final class OneCommitterTest {
 
   /** The largest is more than one call can carry. */
   @ParameterizedTest
-  @CsvSource({"7, 7", "8, 7", "8, 50"})
+  @CsvSource({"7, 7", "7, 50", "8, 7", "8, 50"})
   void twoOwnersLargeFlushesMakeAVersion(int level, int megabytes) {
     cluster.nodes.forEach(node -> node.storage.level().met(level));
 
     assertVisibleWithin(Timing.SECOND_COMMITTER_MS, twoLargeFlushes(megabytes));
     assertThat(cluster.count("commit_conflicts")).isZero();
+  }
+
+  @Test
+  void aCommitterOfTheReleaseBeforeGetsALargeFlushInOneCall() {
+    giveCommittersNoParts();
+
+    assertVisibleWithin(Timing.SECOND_COMMITTER_MS, twoLargeFlushes(7));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node of 0.6.0 takes no parts, and no call of over 64 MiB",
+      withExceptions = AssertionError.class)
+  void andAlsoOneThatNoCallCanCarry() {
+    giveCommittersNoParts();
+
+    assertVisibleWithin(Timing.SECOND_COMMITTER_MS, twoLargeFlushes(50));
   }
 
   @Test
@@ -98,6 +116,11 @@ final class OneCommitterTest {
 
     assertThat(streams(5).obstacle(table.ref()))
         .contains("The committer node-0 waits for bucket 1 on node-1");
+  }
+
+  private void giveCommittersNoParts() {
+    cluster.peersRelease = Feature.OFFERS_IN_PARTS.level() - 1;
+    cluster.losesCall = name -> name.equals("tables.offer-part");
   }
 
   private void raiseLevel() {

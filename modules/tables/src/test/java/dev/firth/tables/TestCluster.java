@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.store.Level;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
@@ -65,6 +66,9 @@ final class TestCluster {
 
   /** Given a call's operation, whether the call fails on its way. */
   Predicate<String> losesCall = _ -> false;
+
+  /** The highest level that nodes take each other's release to have. */
+  int peersRelease = Level.ofThisRelease();
 
   boolean linksCut;
   boolean closeFails;

@@ -9,6 +9,7 @@ import dev.firth.runtime.Peers;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.runtime.api.ApiResponse;
+import dev.firth.store.Feature;
 import dev.firth.store.Storage;
 import dev.firth.tables.assembly.Tables;
 import dev.firth.tables.head.Heads;
@@ -133,6 +134,11 @@ final class TestNode implements Peers, Owners {
   @Override
   public void doubt(String incarnation) {
     doubted.add(incarnation);
+  }
+
+  @Override
+  public boolean understands(String incarnation, Feature feature) {
+    return cluster.peersRelease >= feature.level();
   }
 
   @Override
