@@ -77,18 +77,21 @@ public final class ColumnPaths {
     return within.getOrDefault(structId, Path.ROW);
   }
 
-  /** Takes the names of a struct's new members and of all their parts, or none if any clashes. */
-  boolean claim(Path struct, Type members) {
-    List<Named> fields = fieldsOf(members, struct);
+  /** Whether the names of a struct's new members and of all their parts clash with none. */
+  boolean areFree(Path struct, Type members) {
     ColumnPaths own = new ColumnPaths(new Schema(), Set.of());
-    for (Named field : fields) {
+    for (Named field : fieldsOf(members, struct)) {
       if (rivalOf(field.path) != null || own.rivalOf(field.path) != null) {
         return false;
       }
       own.take(field.path);
     }
-    fields.forEach(field -> take(field.path));
     return true;
+  }
+
+  /** Takes names that {@link #areFree}. */
+  void claim(Path struct, Type members) {
+    fieldsOf(members, struct).forEach(field -> take(field.path));
   }
 
   /** A brief name may equal another field's name exactly: Iceberg then does without it. */

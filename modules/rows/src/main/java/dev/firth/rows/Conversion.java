@@ -201,6 +201,10 @@ public final class Conversion {
     if (newColumns != null) {
       newColumns.judgeRow(newColumns.areInRow() && isValid(start));
       if (newColumns.lackingInRow() instanceof BadValue lacking) {
+        if (checksEachRow && !schema.rescuesRows()) {
+          // Such a fault is why the row got no column, so a refusal names it.
+          var _ = schema.checkRow(out.view(), start);
+        }
         return lacking;
       }
     } else if (rescuedFields != null && rescuedFields.mark() > 0) {

@@ -45,6 +45,10 @@ sealed interface InferredType {
             || exact.compareTo(BigDecimal.valueOf(nearest)) == 0);
   }
 
+  default boolean agreesWith(InferredType other) {
+    return equals(other) || (this instanceof Numbers && other instanceof Numbers);
+  }
+
   default InferredType and(InferredType later) {
     return this instanceof Numbers one && later instanceof Numbers other
         ? new Numbers(

@@ -22,19 +22,25 @@ import org.jspecify.annotations.Nullable;
 /** Reads a write from JSON. */
 public final class JsonRows {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+  private static final int ANY_MARGIN = Integer.MAX_VALUE;
 
   private final Conversion conversion;
   private byte[] body;
   private ByteBuffer view;
   private final boolean lines;
+
+  /** After damage, a line that is indented further is part of a value, and no row of its own. */
+  private final int margin;
+
   private final boolean rescues;
   private final JsonRow row;
 
-  private JsonRows(Conversion conversion, byte[] body, boolean lines) {
+  private JsonRows(Conversion conversion, byte[] body, boolean lines, int margin) {
     RowSchema schema = conversion.schema();
     this.conversion = conversion;
     this.body = body;
     this.lines = lines;
+    this.margin = margin;
     view = RowBytes.littleEndian(ByteBuffer.wrap(body));
     rescues = schema.rescuesRows();
     Bytes out = conversion.begin(body.length / 2 + 64);
@@ -43,12 +49,14 @@ public final class JsonRows {
 
   /** {@code lines} says that the body is an object on each line, and not one object or array. */
   public static Conversion.Source of(byte[] body, boolean lines) {
-    return conversion -> new JsonRows(conversion, body, lines).read();
+    return conversion -> new JsonRows(conversion, body, lines, ANY_MARGIN).read();
   }
 
   /** For a body whose sender has not said which it is. */
   public static Conversion.Source of(byte[] body) {
-    return of(body, isLines(body));
+    boolean lines = isLines(body);
+    int margin = lines ? marginOf(body) : ANY_MARGIN;
+    return conversion -> new JsonRows(conversion, body, lines, margin).read();
   }
 
   /** Whether the body starts as an object or an array does, or has objects on later lines. */
@@ -63,31 +71,52 @@ public final class JsonRows {
    */
   private static boolean isLines(byte[] body) {
     int first = firstToken(body);
-    if (first == body.length) {
+    if (first == body.length || opensArray(body, first)) {
       return false;
-    } else if (body[first] == '{') {
-      int indent = first - Math.max(textStart(body, 0, body.length), lineStart(body, first));
-      int end = lineEnd(body, first);
-      return hasObjectLine(body, first, indent)
-          || (nextToken(body, end) < body.length && JsonRow.isOneValue(body, first, end));
     }
-    int second = nextToken(body, first + 1);
-    boolean isArrayOfObjects = body[first] == '[' && second < body.length && body[second] == '{';
-    return !isArrayOfObjects
-        && hasObjectLine(body, first, Integer.MAX_VALUE)
-        && !JsonRow.isOneValue(body, first, body.length);
-  }
-
-  /** Whether a line after the one at {@code from} starts an object, and is indented no further. */
-  private static boolean hasObjectLine(byte[] body, int from, int mostIndent) {
-    for (int at = nextToken(body, lineEnd(body, from));
-        at < body.length;
-        at = nextToken(body, lineEnd(body, at))) {
-      if (body[at] == '{' && at - lineStart(body, at) <= mostIndent) {
-        return true;
+    int end = lineEnd(body, first);
+    int margin = marginOf(body);
+    for (int at = nextToken(body, end); at < body.length; at = nextToken(body, lineEnd(body, at))) {
+      if (body[at] == '{' && indentOf(body, at) == margin) {
+        return body[first] != '[' || !JsonRow.isOneValue(body, first, body.length);
       }
     }
-    return false;
+    return body[first] == '{'
+        && indentOf(body, first) == margin
+        && nextToken(body, end) < body.length
+        && JsonRow.isOneValue(body, first, end);
+  }
+
+  /** A line such as {@code [INFO] starting} opens none: it closes its bracket, on no object. */
+  private static boolean opensArray(byte[] body, int first) {
+    if (body[first] != '[') {
+      return false;
+    }
+    int second = nextToken(body, first + 1);
+    if (second < body.length && body[second] == '{') {
+      return true;
+    }
+    int depth = 0;
+    for (int at = first; at < body.length && body[at] != '\n'; at++) {
+      depth += body[at] == '[' ? 1 : body[at] == ']' ? -1 : 0;
+    }
+    return depth > 0;
+  }
+
+  /** The least indentation of any line that is not blank. */
+  private static int marginOf(byte[] body) {
+    int margin = Integer.MAX_VALUE;
+    for (int at = firstToken(body); at < body.length; at = nextToken(body, lineEnd(body, at))) {
+      margin = Math.min(margin, indentOf(body, at));
+      if (margin == 0) {
+        break;
+      }
+    }
+    return margin;
+  }
+
+  private static int indentOf(byte[] body, int token) {
+    return token - Math.max(textStart(body, 0, body.length), lineStart(body, token));
   }
 
   private static int firstToken(byte[] body) {
@@ -123,7 +152,7 @@ public final class JsonRows {
     return conversion -> {
       byte[] body = new byte[lines.remaining()];
       lines.get(lines.position(), body);
-      JsonRows rows = new JsonRows(conversion, body, true);
+      JsonRows rows = new JsonRows(conversion, body, true, ANY_MARGIN);
       rows.row.readTyped();
       rows.read();
     };
@@ -248,7 +277,10 @@ public final class JsonRows {
       while (json.nextToken() != null) {
         json.skipChildren();
       }
-      return null;
+      boolean isPart = body[from] == '{' && indentOf(body, from) > margin;
+      return isPart
+          ? new BadValue("", "malformed JSON: this is indented as part of a value")
+          : null;
     } catch (IOException e) {
       // A rescued row's reason is compared in a retry, so it cannot be in a library's words.
       return rescues ? new BadValue("", "malformed JSON") : malformed(e);

@@ -32,6 +32,34 @@ final class NewColumns implements UnknownFields {
   private static final class Shape {
     final Map<String, Shape> parts = new LinkedHashMap<>();
     @Nullable InferredType type;
+
+    /** How many of the steps it has parts for. */
+    int depthOf(List<String> steps) {
+      return !steps.isEmpty() && parts.get(steps.getFirst()) instanceof Shape part
+          ? 1 + part.depthOf(steps.subList(1, steps.size()))
+          : 0;
+    }
+
+    /** The part at these steps, which is made if need be. */
+    Shape at(List<String> steps) {
+      Shape shape = this;
+      for (String step : steps) {
+        shape = shape.parts.computeIfAbsent(step, _ -> new Shape());
+      }
+      return shape;
+    }
+
+    /** Whether it can have another part. A list has only one. */
+    boolean takes(String step) {
+      return type == null && !step.equals(ELEMENT) && !parts.containsKey(ELEMENT);
+    }
+
+    /** Whether it, and each of its parts, is only one of a whole type, a list and a struct. */
+    boolean isOfOneKind() {
+      return (type == null || parts.isEmpty())
+          && (parts.size() == 1 || !parts.containsKey(ELEMENT))
+          && parts.values().stream().allMatch(Shape::isOfOneKind);
+    }
   }
 
   /** Where a value is: in which struct of the table, and by which steps from there. */
@@ -45,7 +73,11 @@ final class NewColumns implements UnknownFields {
   private int room;
   private @Nullable ColumnPaths paths;
 
+  /** The fields of rows that no columns would mend. They get only what other rows leave open. */
+  private final Map<Place, InferredType> inOddRows = new LinkedHashMap<>();
+
   private final Map<Place, InferredType> inRow = new LinkedHashMap<>();
+  private boolean hasMixedTypes;
   private int columnsInRow;
   private boolean isRowSound;
   private @Nullable BadValue lacking;
@@ -104,7 +136,9 @@ final class NewColumns implements UnknownFields {
       }
       if (room >= 0 && columnsInRow <= wholeRoom && path.size() < MOST_DEPTH) {
         Place place = new Place(struct, Stream.concat(Stream.of(name), path.stream()).toList());
-        columnsInRow += inRow.containsKey(place) ? 0 : columnsOf(type.under(rules));
+        InferredType earlier = inRow.get(place);
+        columnsInRow += earlier != null ? 0 : columnsOf(type.under(rules));
+        hasMixedTypes |= earlier != null && !earlier.agreesWith(type);
         inRow.merge(place, type, InferredType::and);
       }
     }
@@ -141,16 +175,33 @@ final class NewColumns implements UnknownFields {
   /** A row that passes the limit by itself gets no columns, and leaves the room to the others. */
   private void endRow() {
     if (isRowSound && columnsInRow <= wholeRoom) {
-      inRow.forEach((place, type) -> add(place.struct, place.steps, type));
+      boolean hasUnusable =
+          inRow.entrySet().removeIf(part -> !isUsable(part.getKey(), part.getValue()));
+      if (!hasUnusable && !contradictsItself()) {
+        inRow.forEach(this::add);
+      } else if (inOddRows.size() <= wholeRoom) {
+        inRow.forEach((place, type) -> inOddRows.merge(place, type, InferredType::and));
+      }
     }
     inRow.clear();
+    hasMixedTypes = false;
     columnsInRow = 0;
     isRowSound = false;
+  }
+
+  private boolean contradictsItself() {
+    Map<Integer, Shape> own = new HashMap<>();
+    inRow.forEach(
+        (place, type) ->
+            own.computeIfAbsent(place.struct.id, _ -> new Shape()).at(place.steps).type = type);
+    return hasMixedTypes || !own.values().stream().allMatch(Shape::isOfOneKind);
   }
 
   /** Whether there are any, and all are within the limit. One stray write must not use that up. */
   boolean canBeAdded() {
     endRow();
+    inOddRows.forEach(this::add);
+    inOddRows.clear();
     return room >= 0 && byStruct.values().stream().anyMatch(shape -> !shape.parts.isEmpty());
   }
 
@@ -163,41 +214,50 @@ final class NewColumns implements UnknownFields {
         schema.identifierFieldIds());
   }
 
-  private void add(Field struct, List<String> path, InferredType inferred) {
-    Shape shape = byStruct.computeIfAbsent(struct.id, _ -> new Shape());
-    int known = 0;
-    for (; known < path.size() && shape.parts.get(path.get(known)) instanceof Shape part; known++) {
-      shape = part;
-    }
-    if (known == path.size()) {
-      shape.type = shape.type == null ? null : shape.type.and(inferred);
-      return;
-    }
-    String step = path.get(known);
-    boolean fits =
-        known == 0
-            ? isFree(step, struct.childNames()) && !rules.reserves(struct, step)
-            : shape.type == null && !step.equals(ELEMENT) && !shape.parts.containsKey(ELEMENT);
-    List<String> rest = path.subList(known, path.size());
+  private void add(Place place, InferredType inferred) {
+    List<String> steps = place.steps;
+    Shape shape = byStruct.computeIfAbsent(place.struct.id, _ -> new Shape());
+    int known = shape.depthOf(steps);
+    Shape last = shape.at(steps.subList(0, known));
     Type type = inferred.under(rules);
-    if (fits
-        && rest.stream().allMatch(name -> name.equals(ELEMENT) || isFree(name, Set.of()))
-        && canBeColumn(type)
-        && claimPaths(struct, path, known, type)) {
-      for (String name : rest) {
-        shape = shape.parts.computeIfAbsent(name, _ -> new Shape());
-      }
-      shape.type = inferred;
+    if (known == steps.size()) {
+      last.type = last.type == null ? null : last.type.and(inferred);
+    } else if (last.takes(steps.get(known)) && isUsable(place, known, type)) {
+      paths().claim(pathBefore(place, known), membersFrom(place, known, type));
+      shape.at(steps).type = inferred;
       room -= columnsOf(type);
     }
   }
 
-  /** Takes the paths of the member at step {@code first} and of its parts, if all are free. */
-  private boolean claimPaths(Field struct, List<String> steps, int first, Type type) {
+  /** Whether the place has a column by now, or names and a type that allow one. */
+  private boolean isUsable(Place place, InferredType inferred) {
+    int known = byStruct.get(place.struct.id) instanceof Shape all ? all.depthOf(place.steps) : 0;
+    return known == place.steps.size() || isUsable(place, known, inferred.under(rules));
+  }
+
+  /** Judges the steps from {@code first} on, and the type's parts. */
+  private boolean isUsable(Place place, int first, Type type) {
+    String step = place.steps.get(first);
+    return (first > 0
+            || (isFree(step, place.struct.childNames()) && !rules.reserves(place.struct, step)))
+        && place.steps.stream()
+            .skip(first)
+            .allMatch(name -> name.equals(ELEMENT) || isFree(name, Set.of()))
+        && canBeColumn(type)
+        && paths().areFree(pathBefore(place, first), membersFrom(place, first, type));
+  }
+
+  private ColumnPaths paths() {
     if (paths == null) {
       paths = new ColumnPaths(table.schema(), table.partitionNames());
     }
-    ColumnPaths.Path outer = paths.within(struct.id);
+    return paths;
+  }
+
+  /** What the path of the member at step {@code first} begins with. */
+  private ColumnPaths.Path pathBefore(Place place, int first) {
+    List<String> steps = place.steps;
+    ColumnPaths.Path outer = paths().within(place.struct.id);
     for (int i = 0; i < first; i++) {
       if (!steps.get(i).equals(ELEMENT)) {
         outer = outer.child(steps.get(i));
@@ -206,14 +266,19 @@ final class NewColumns implements UnknownFields {
         outer = isList ? outer.child("element") : outer.withinItem("element");
       }
     }
+    return outer;
+  }
+
+  /** A struct or list of the member at step {@code first} alone. */
+  private static Type membersFrom(Place place, int first, Type type) {
     Type members = type;
-    for (String step : steps.subList(first, steps.size()).reversed()) {
+    for (String step : place.steps.subList(first, place.steps.size()).reversed()) {
       members =
           step.equals(ELEMENT)
               ? Types.ListType.ofOptional(0, members)
               : Types.StructType.of(NestedField.optional(0, step, members));
     }
-    return paths.claim(outer, members);
+    return members;
   }
 
   private static int columnsOf(Type type) {

@@ -466,11 +466,59 @@ class ConversionTest {
   @ValueSource(
       strings = {
         "[\n{'key':'a','seq':1},\n{'key':'a','seq':2}\n",
+        "[\nnull,\n{'key':'a','seq':2}\n",
+        "[[1],\n{'key':'a','seq':2}\n",
+        "[ // a comment\n{'key':'a','seq':2}\n]",
         "{\n  'key':'a',\n  'stops':[\n    {'key':'b','seq':2}\n  ]\n"
       })
   void thePartsOfATornValueAreNoRows(String torn) {
     assertThatThrownBy(() -> new Conversion(RESCUING, "").read(JsonRows.of(bytes(torn))))
         .hasMessageContaining("malformed JSON");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "starting\n", "{'key':'a','seq':1}\n"})
+  void anIndentedObjectThatHasLostEitherEndGivesNoGoodRow(String before) {
+    String value = "{\n  'key': 'a',\n  'stops': [\n    {'key':'part','seq':2}\n  ]\n}\n";
+    List<String> torn = new ArrayList<>();
+    for (int cut = 1; cut < value.length() - 1; cut++) {
+      torn.add(value.substring(0, cut));
+      torn.add(value.substring(Math.min(cut, value.indexOf('['))));
+    }
+
+    for (String rest : torn) {
+      assertThat(keysOfGoodRows(bytes(before + rest))).as(rest).doesNotContain("part");
+      String amid = before + "{'key':'first','seq':1}\n" + rest + "\n{'key':'last','seq':3}";
+      assertThat(keysOfGoodRows(bytes(amid))).as(rest).endsWith("first", "last");
+    }
+  }
+
+  @Test
+  void aRefusalNamesWhatANewColumnWouldNotMend() {
+    assertThatThrownBy(() -> read(ADDING, "{'seq':1,'lidar':2}"))
+        .hasMessageContaining("column 'key'");
+    assertThatThrownBy(() -> read(ADDING, "{'key':'a','lidar':2}"))
+        .hasMessageContaining("column 'seq'");
+  }
+
+  @Test
+  void anArrayIsOneWhateverItsFirstItemAndItsBytes() {
+    byte[] body = damaged("[null,\n{'key':'?','seq':1},\n{'key':'b','seq':2}\n]");
+
+    assertThat(keysOfGoodRows(body)).containsExactly("b");
+  }
+
+  private static List<Object> keysOfGoodRows(byte[] body) {
+    List<BucketRows> parts;
+    try {
+      parts = new Conversion(RESCUING, "").read(JsonRows.of(body));
+    } catch (FirthException _) {
+      return List.of();
+    }
+    return Layouts.read(RESCUING, parts).stream()
+        .filter(row -> row.getField(WriteRules.BAD_REASON_COLUMN) == null)
+        .map(row -> row.getField("key"))
+        .toList();
   }
 
   /** Each question mark becomes a byte that UTF-8 does not have. */

@@ -70,6 +70,23 @@ class NewColumnsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'key':'a','lidar':'n/a','_file':1}",
+        "{'key':'a','lidar':'n/a','Speed':1}",
+        "{'key':'a','lidar':'n/a','ts_day':1}",
+        "{'key':'a','lidar':'n/a','lidar':1}",
+        "{'key':'a','lidar':[1,'n/a']}",
+        "{'key':'a','lidar':[{'a':1},2]}",
+        "{'key':'a','lidar':'n/a','Stops.Name':1}"
+      })
+  void aRowThatNoColumnsCanMendChoosesLast(String bad) {
+    assertThat(widened(TABLE, bad + "\n" + SOUND).asStruct())
+        .isEqualTo(widened(TABLE, SOUND).asStruct());
+    assertThat(widened(TABLE, bad).findType("lidar")).isNotNull();
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "double, 0 1799999999123456789, long",
     "double, 0 -9007199254740992, long",
