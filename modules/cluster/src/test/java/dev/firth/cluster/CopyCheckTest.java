@@ -118,6 +118,19 @@ final class CopyCheckTest {
     assertThat(holds).isOne();
   }
 
+  /** A node that records a restore and dies leaves the objects that showed it. */
+  @Test
+  void aMarkCountsBesideTheSignsOfAnEarlierRestore() {
+    restore(backUp());
+    int first = loop.await(recorder.open(loop.await(CopyCheck.read(storage)), this::hold)).epoch();
+    storeMs += 60_000;
+
+    loop.await(recorder.mark());
+
+    assertThat(start()).isGreaterThan(first).isEqualTo(start());
+    assertThat(holds).isEqualTo(2);
+  }
+
   /** So neither the command's clock nor its interruption can matter. */
   @Test
   void aMarkLeavesTheRecordAndTheHoldToTheNextStart() {
@@ -171,6 +184,7 @@ final class CopyCheckTest {
     restore(backUp());
     CompletableFuture<Restores> opened = open(this::hold);
     for (long counter = 7; !opened.isDone(); counter++) {
+      assertThat(counter).as("a start waits for only a few heartbeats").isLessThan(11);
       loop.advance(Timing.SPARE_BEAT_MS);
       record(NodeRecord.State.LIVE, counter);
     }

@@ -97,9 +97,12 @@ public final class Restores {
         .thenApply(all -> new Restores(all, corrupt));
   }
 
-  /** Whether these objects show a restore that is not among the recorded ones. */
+  /**
+   * Whether any of these objects shows a restore that is not among the recorded ones. Those of a
+   * recorded one may lie beside it, if the node that recorded it died.
+   */
   boolean lack(List<Listed> copies) {
-    return !copies.isEmpty() && copies.stream().noneMatch(this::hasRecorded);
+    return !copies.stream().allMatch(this::hasRecorded);
   }
 
   private boolean hasRecorded(Listed copy) {
