@@ -14,7 +14,7 @@
 | A random ID that the nodes remember | Not built. Every node would have to learn of every load. |
 | **An ordinary token for that table** | Built. It copies the ID, subject and dates of the caller's, so every revocation of that one covers it. 0.6.0 verifies it as any other. |
 
-**Another issuer's tokens** cannot be signed here. For those, each of the node's secrets signs, so that rotating them ends no job, and a claim names the issuer's key, so that removing that key still ends the token. Nodes of 0.6.0 ignore that claim.
+**Another issuer's tokens** cannot be signed here. For those, each of the node's secrets signs, so that removing one of several ends no job, and a claim names the issuer's key, so that removing that key still ends the token. Nodes of 0.6.0 ignore that claim.
 
 **Two mistakes on the way.** The first draft put the claim on every token, which would have published a hash of the secret for nothing. It also named the table without looking at it: a table called `*` would have given its whole namespace. Such a table now gets no token, and so the stricter rules for catalogs without one.
 

@@ -64,8 +64,8 @@ public interface Access {
 
   /**
    * A token that allows what the caller may do on this table and nothing else, and ends when the
-   * one that it sent does. Empty if no token can name just this table. Nodes without tokens give
-   * back what was sent, which a proxy before them may need.
+   * one that it sent does. Empty if no token for just this table would be accepted. Nodes without
+   * tokens give back what was sent, which a proxy before them may need.
    */
   default Optional<String> tokenOnlyFor(TableName table, String sent) {
     return Optional.of(sent);

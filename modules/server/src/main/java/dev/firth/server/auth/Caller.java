@@ -98,7 +98,8 @@ public record Caller(
     if (credential == null) {
       return Optional.of(sent);
     }
-    return covers(table) && !table.toString().contains("*")
+    // A restore's hold lets in only tokens for all tables.
+    return covers(table) && !table.toString().contains("*") && !credential.policy().isHeld()
         ? Optional.of(credential.policy().narrow(this, credential, table))
         : Optional.empty();
   }

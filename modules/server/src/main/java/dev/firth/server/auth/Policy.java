@@ -95,6 +95,11 @@ public final class Policy {
     }
   }
 
+  /** Whether a restore's hold is in force. */
+  boolean isHeld() {
+    return revocations.containsKey(AccessRules.RESTORE_HOLD);
+  }
+
   /** Whether the token may be from a release in which {@code read} gave no streamed rows. */
   boolean holdsRowsFrom(Credential token) {
     return revokes(Kind.HOLD, AccessRules.UPGRADE_HOLD.name(), token);

@@ -105,6 +105,9 @@ class TokensTest {
 
     gate.policy().enforce(AccessRules.NONE.withHold(AccessRules.RESTORE_HOLD, beforeMs));
     assertThat(identify(admin).isValid()).isTrue();
+    assertThat(identify(admin).tokenOnlyFor(EVENTS, admin))
+        .as("a load's token, which the hold would refuse")
+        .isEmpty();
     assertRefused(tokens.mint(Set.of(Scope.ADMIN), List.of("a.*"), null, EXPIRY), "restored");
     assertRefused(tokens.mint(Set.of(Scope.READ), List.of("*"), null, EXPIRY), "restored");
     assertRefused(OLD_TOKEN, "restored");
