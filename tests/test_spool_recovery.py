@@ -5,7 +5,9 @@ import decimal
 import math
 import shutil
 import socket
+import time
 from collections.abc import Iterator
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +22,7 @@ from firth._errors import unavailable
 from firth._messages import serialized
 from firth._pipeline import Pipeline
 from firth._spool import stored
+from firth._table import Table
 
 SCHEMA = pa.schema([("robot", pa.string()), ("price", pa.decimal128(9, 2))])
 ROW = {"robot": "r", "price": 1}
@@ -102,6 +105,37 @@ def test_writes_from_before_a_drop_do_not_enter_the_next_table_of_the_name(
         writer.resend_refused()
         writer.flush()
     assert cluster.read(table, 2).num_rows == 2
+
+
+def test_nor_do_they_if_the_time_of_the_drop_is_slow_to_come(
+    cluster: DevCluster,
+    client: firth.Client,
+    table: str,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    client.create_table(table, SCHEMA, key="robot")
+    with client.spooled_writer(table, tmp_path) as writer:
+        writer.write(ROW)
+        writer.flush()
+    online: Future[str] = Future()
+    ask = Table.dropped_s_ago
+
+    def ask_slowly(self: Table, former_uuid: str) -> float | None:
+        time.sleep(6)
+        return ask(self, former_uuid)
+
+    monkeypatch.setattr(Table, "dropped_s_ago", ask_slowly)
+    with firth.Client(cluster.url, token=online.result) as robot:
+        writer = robot.spooled_writer(table, tmp_path)
+        writer.write(ROW)
+        time.sleep(2)
+        client.drop_table(table)
+        client.create_table(table, SCHEMA, key="robot")
+        online.set_result("any")
+
+        with pytest.raises(firth.FirthError, match="made again"):
+            writer.flush()
 
 
 @pytest.mark.parametrize("name", ["python", "not-the-key"])

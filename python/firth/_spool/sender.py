@@ -162,7 +162,8 @@ class Sender:
         former, asked = self._restores.latest.table_uuid, Moment.now()
         if former in ("", table.uuid) or (ago_s := table.dropped_s_ago(former)) is None:
             return
-        while self._spool.bytes_before(asked.minus(ago_s)) > 0 and (record := self._spool.read()):
+        dropped = asked.answered().minus(ago_s)
+        while self._spool.bytes_before(dropped) > 0 and (record := self._spool.read()):
             if record.intact:
                 self._set_aside(record, "stale_table", _REMADE)
             else:

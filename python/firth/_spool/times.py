@@ -14,6 +14,14 @@ class Moment(NamedTuple):
     def now(cls) -> "Moment":
         return cls(time.monotonic(), time.time())
 
+    def answered(self) -> "Moment":
+        """When a node gave the answer that has just come to a question of this moment.
+
+        A call may have waited and been repeated, so an answer counts as at most a second old.
+        """
+        now = Moment.now()
+        return now.minus(min(now.steady_s - self.steady_s, 1))
+
     def minus(self, seconds: float) -> "Moment":
         return Moment(self.steady_s - seconds, self.wall_s - seconds)
 

@@ -211,7 +211,8 @@ final class SpoolSender {
       Moment asked = Moment.now();
       OptionalLong agoMs = writer.droppedMsAgo(reached);
       if (agoMs.isPresent()) {
-        while (spool.hasRecordBefore(asked.minus(agoMs.getAsLong()))) {
+        Moment dropped = asked.answered().minus(agoMs.getAsLong());
+        while (spool.hasRecordBefore(dropped)) {
           Entry entry = requireNonNull(spool.read());
           if (entry.state() == Entry.State.INTACT) {
             setAside(entry, new FirthException(ErrorCode.STALE_TABLE, REMADE));

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -247,6 +248,37 @@ final class SpoolRecoveryTest {
       assertThat(writer.refused()).map(SpooledWriter.Refused::id).containsExactly("w@0:1");
       assertThat(robot.table("t.remade").write(ROW).join().parts().getFirst().offset())
           .isEqualTo(10_000_000_001L);
+    }
+  }
+
+  @Test
+  void norDoTheyIfTheTimeOfTheDropIsSlowToCome() throws Exception {
+    cluster.createTable("t.slow", 1);
+    try (SpooledWriter writer = client.spooledWriter("t.slow", folder)) {
+      writer.write(ROW);
+      writer.flush(PATIENCE);
+    }
+    String records =
+        "buckets/"
+            + cluster.sendAsNode("GET", "/api/tables/t.slow", "").json().path("uuid").asText()
+            + "/";
+    CompletableFuture<String> online = new CompletableFuture<>();
+    CompletableFuture<Void> listed = new CompletableFuture<>();
+
+    try (FirthClient robot =
+            FirthClient.connect(ClientSettings.of(cluster.url(0)).withTokens(online::join));
+        SpooledWriter writer = robot.spooledWriter("t.slow", folder)) {
+      writer.write(ROW);
+      Thread.sleep(1_500);
+      client.catalog().dropTable("t.slow");
+      cluster.createTable("t.slow", 1);
+      CompletableFuture<Void> asked = cluster.holdLists(records, listed);
+      online.complete("any");
+      asked.get();
+      Thread.sleep(4_000);
+      listed.complete(null);
+
+      assertThatThrownBy(() -> writer.flush(PATIENCE)).hasMessageContaining("made again");
     }
   }
 

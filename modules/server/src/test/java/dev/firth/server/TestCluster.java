@@ -393,6 +393,11 @@ final class TestCluster implements AutoCloseable {
     return hold("putIf " + key, gate);
   }
 
+  /** As {@link #holdReads}, for lists. */
+  CompletableFuture<Void> holdLists(String prefix, CompletableFuture<Void> gate) {
+    return hold("list " + prefix, gate);
+  }
+
   private CompletableFuture<Void> hold(String call, CompletableFuture<Void> gate) {
     Hold hold = new Hold(new CompletableFuture<>(), gate);
     holds.put(call, hold);

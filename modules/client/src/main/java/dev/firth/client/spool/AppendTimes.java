@@ -16,6 +16,15 @@ public final class AppendTimes {
       return new Moment(System.nanoTime() / 1_000_000, System.currentTimeMillis());
     }
 
+    /**
+     * When a node gave the answer that has just come to a question of this moment. A call may have
+     * waited and been repeated, so an answer counts as at most a second old.
+     */
+    public Moment answered() {
+      Moment now = now();
+      return now.minus(Math.min(now.steadyMs - steadyMs, 1_000));
+    }
+
     public Moment minus(long ms) {
       return new Moment(steadyMs - ms, wallMs - ms);
     }
