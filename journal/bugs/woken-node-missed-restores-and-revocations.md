@@ -19,6 +19,8 @@
 
 **Left open.** With stopped clocks, writes and Kafka's requests are checked against the old rules until the next question to a peer, 250 ms at most after waking. Its own buckets are sealed by then, so that concerns forwarded writes. A trip to a peer before each would be on the hot path. For a restore that window is harmless, as the offsets given out in it are judged as old ones.
 
+Kafka's other requests [now wait too](kafka-requests-after-stopped-clocks.md), and that entry has measurements of the cost.
+
 **Cost.** With tokens, one call to a peer for each batch of HTTP calls, and 100 ms and a read of the store if that peer is silent. Two lists and a read after each pause or fence. If a tool has rewritten the objects in place, a node exits at its next pause.
 
 **Tests:** `WokenNodeTest`, `SharedRulesTest.aConfirmationBringsEveryEarlierRevocation`, `CopyCheckTest`, and `RestoreSeedsTest`.

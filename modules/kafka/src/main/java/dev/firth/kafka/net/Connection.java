@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -239,12 +240,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
     boolean wantsAnswer =
         !(request.body() instanceof ProduceRequestData produce && produce.acks() == 0);
     boolean isQuery = !BRIEF.contains(header.apiKey());
-    CompletableFuture<? extends ApiMessage> answer = request.api().handle(request.body(), call);
+    CompletableFuture<? extends ApiMessage> answer = handle(request, call);
     // A Fetch claims its records as it encodes them.
     if (isQuery && header.apiKey() != ApiKeys.FETCH) {
       answer = answer.thenApply(built -> claim(built, call));
     }
     return new Exchange(header, bytes, call, wantsAnswer, isQuery, answer);
+  }
+
+  /** While a request waits for the latest revocations, those behind it wait too. */
+  private CompletableFuture<? extends ApiMessage> handle(Apis.Request request, Call call) {
+    CompletableFuture<Void> confirmed = apis.sasl().confirmed(request.header().apiKey());
+    if (confirmed.state() == Future.State.SUCCESS) {
+      return request.api().handle(request.body(), call);
+    }
+    CompletableFuture<Void> admitted =
+        confirmed.thenRunAsync(call.caller()::requireValid, channel.eventLoop());
+    session.pauseUntil(admitted);
+    return admitted.thenCompose(_ -> request.api().handle(request.body(), call));
   }
 
   /** Claims the room for encoding an answer. A refusal closes the connection. */

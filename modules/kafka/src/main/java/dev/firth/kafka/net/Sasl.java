@@ -3,6 +3,7 @@ package dev.firth.kafka.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.firth.runtime.Futures;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.auth.Freshness;
 import dev.firth.server.auth.Gate;
@@ -71,6 +72,16 @@ final class Sasl {
   /** Completes when the node may serve clients. See {@link Freshness#afterPause}. */
   CompletableFuture<Void> afterPause() {
     return gate.freshness().afterPause();
+  }
+
+  /**
+   * Completes when a request may be held against the rules. See {@link Freshness#confirmed}, whose
+   * call to another node would slow producers.
+   */
+  CompletableFuture<Void> confirmed(ApiKeys key) {
+    return key == ApiKeys.PRODUCE || WITHOUT_TOKEN.contains(key)
+        ? Futures.done()
+        : gate.freshness().confirmed();
   }
 
   /** Null if the connection needs a token and has shown none. */

@@ -43,6 +43,9 @@ class OffsetShiftTest {
     OffsetShift shift = restore(TUESDAY, 20);
 
     assertThat(shift.resume(base(MONDAY) + 4_000_000_000L, -1, TABLE, 0, 0)).hasValue(20);
+    assertThat(shift.resume(base(MONDAY) + 100_000_000_000L, -1, TABLE, 0, 0))
+        .as("the first offset of the name's eleventh table")
+        .isEmpty();
     assertThat(shift.endOf(MONDAY, TABLE, 0)).hasValue(base(MONDAY) + 20);
   }
 

@@ -4,7 +4,12 @@ import static dev.firth.kafka.Probes.liveHeapBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access.Scope;
+import dev.firth.server.auth.AccessRules;
+import dev.firth.server.auth.AccessRules.Kind;
+import dev.firth.server.auth.AccessRules.Revocation;
+import dev.firth.server.auth.Freshness;
 import dev.firth.server.auth.Gate;
 import dev.firth.server.auth.Tokens;
 import dev.firth.server.net.BodyBudget;
@@ -215,14 +220,14 @@ class ConnectionTest {
         new OffsetCommitRequestData.OffsetCommitRequestTopic()
             .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()));
     var commit = new OffsetCommitRequestData().setTopics(Collections.nCopies(1_000, topic));
-    channel = connect(null, forAnswers);
+    channel = connect(new Gate(null, true), forAnswers);
     for (int i = 0; i < 20 && channel.isOpen(); i++) {
       channel.writeInbound(request(commit, 8, i));
     }
     assertThat(channel.isOpen()).isTrue();
 
     int commits = calls.size();
-    EmbeddedChannel producer = connect(null, forAnswers);
+    EmbeddedChannel producer = connect(new Gate(null, true), forAnswers);
     producer.writeInbound(produce(1, 1), produce(2, 1));
     assertThat(calls).hasSize(commits + 2);
     answer(commits);
@@ -334,6 +339,46 @@ class ConnectionTest {
     assertThat(channel.isOpen()).isFalse();
   }
 
+  /** After a stop of its machine's clocks, only an answer tells a node that its rules are old. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRequestWaitsForTheLatestRevocationsAndKeepsItsPlace(boolean revoked) {
+    Tokens tokens = new Tokens("a secret that is long enough for a test");
+    String token =
+        tokens.mint(Set.of(Scope.ADMIN), List.of("*"), null, Instant.now().plusSeconds(600));
+    CompletableFuture<Void> confirmed = new CompletableFuture<>();
+    Freshness freshness =
+        new Freshness() {
+          @Override
+          public CompletableFuture<Void> afterPause() {
+            return Futures.done();
+          }
+
+          @Override
+          public CompletableFuture<Void> confirmed() {
+            return confirmed;
+          }
+        };
+    Gate gate = new Gate(tokens, true, freshness);
+    channel = connect(gate, budget);
+    logIn(token);
+
+    channel.writeInbound(produce(1, 1), createTopics(1, _ -> "t.t", 0, _ -> ""), produce(3, 1));
+    answer(0);
+    assertThat(calls).as("only the first, as producers do not wait").hasSize(1);
+
+    if (revoked) {
+      var rule = new Revocation(Kind.ID, Tokens.identityOf(token).id(), null, null);
+      gate.policy().enforce(new AccessRules(1, 1, "", List.of(rule), List.of()));
+    }
+    confirmed.complete(null);
+    channel.runPendingTasks();
+
+    assertThat(calls.stream().map(Call::version).map(Short::intValue).toList())
+        .isEqualTo(revoked ? List.of(8) : List.of(8, 2, 8));
+    assertThat(channel.isOpen()).isEqualTo(!revoked);
+  }
+
   private void logIn(String token) {
     channel.writeInbound(
         request(new SaslHandshakeRequestData().setMechanism("OAUTHBEARER"), 1, 0),
@@ -345,10 +390,10 @@ class ConnectionTest {
   }
 
   private EmbeddedChannel connect(@Nullable Tokens tokens) {
-    return connect(tokens, budget);
+    return connect(new Gate(tokens, true), budget);
   }
 
-  private EmbeddedChannel connect(@Nullable Tokens tokens, BodyBudget forAnswers) {
+  private EmbeddedChannel connect(Gate gate, BodyBudget forAnswers) {
     List<Api<?>> served =
         List.of(
             new Api<>(ApiKeys.PRODUCE, 3, 8, ProduceRequestData.class, this::hold),
@@ -356,7 +401,7 @@ class ConnectionTest {
             new Api<>(ApiKeys.OFFSET_COMMIT, 8, 8, OffsetCommitRequestData.class, this::hold),
             new Api<>(ApiKeys.METADATA, 1, 1, MetadataRequestData.class, this::hold));
     Traffic traffic = new Traffic();
-    Apis apis = new Apis(served, new Sasl(new Gate(tokens, true), traffic));
+    Apis apis = new Apis(served, new Sasl(gate, traffic));
     EmbeddedChannel opened = new EmbeddedChannel();
     opened.pipeline().addLast(new Connection(opened, apis, budget, forAnswers, traffic, () -> 0));
     return opened;
