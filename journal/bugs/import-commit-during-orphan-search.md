@@ -25,3 +25,5 @@ A search with a limit of minutes, which Iceberg's Java action allows, can delete
 
 **Tests.** Six of the ten cases in `OrphanSearchTest` that concern files failed before the fix. `EarlierStoresTest` commits an old import of each release, and fails for all four without it.
 `ImportsTest.onlyWhatAClosedImportDoesNotNeedIsCollected` commits after three days, so it now requires that just the new copies stay.
+
+**A later try at what remains.** The catalog could serve `gc.enabled=false` while an old import is open. With that property set by hand, Spark 4.1.2 refused a search that had otherwise picked an import's file. But it refused `expire_snapshots` too, so one forgotten import would stop a table's upkeep, with an error that names no import. It would not help the latest rows, which are always there. It was not built.
