@@ -8,6 +8,6 @@
 
 Skipping it altogether was the first plan, and was dropped for two reasons. A table that adds fields would get the column only with the first value that is not zero, so the new firmware's earlier zeros would read as null. And `_rescued` would lose the defaults that it has today, so a retry across the upgrade would differ from its first try. So `add` still makes the column if the token may, and `rescue` is unchanged.
 
-**Cost.** Proto3 does not send a zero, so without a column the new firmware's zero is taken for absent. Its other values are still refused. A message that the last release stored as a bad row for this reason is good now, so its retry across the upgrade is refused, with the advice to keep its ID.
+**Cost.** Proto3 does not send a zero, so without a column the new firmware's zero is taken for absent. Its other values are still refused. A message that the last release stored as a bad row for this reason is good now, which at first [made its retry fail](protobuf-retry-refused-after-upgrade.md).
 
 **Tests.** `ProtobufRowsTest.aFieldThatWasNotSentNeedsNoColumn` and `aDefaultStillGetsItsColumnWhereItCan`.

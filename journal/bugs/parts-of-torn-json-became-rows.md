@@ -16,7 +16,7 @@ An array that began with `null` and had a byte that was not UTF-8 also became a 
 
 Refusing such bodies was simpler, but would cost the good lines around the torn value. The last character of the line before tells nothing, since a torn line may end in `[` or `:` too. The sender of `application/x-ndjson` has said that each line is a row, so nothing changes there.
 
-**Cost.** In a body of no stated form, a true row that follows damage and is indented further than the rest is bad. If 0.6.0 took that body, its retry across the upgrade is refused, with the advice to keep its ID.
+**Cost.** In a body of no stated form, a true row that follows damage and is indented further than the rest is bad.
 
 **What cannot be told.** A part that is not indented, or that is the first thing left of its value, looks just like a row.
 

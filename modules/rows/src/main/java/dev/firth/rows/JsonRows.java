@@ -40,7 +40,7 @@ public final class JsonRows {
     this.conversion = conversion;
     this.body = body;
     this.lines = lines;
-    this.margin = margin;
+    this.margin = schema.rules().hasFormerReading() ? ANY_MARGIN : margin;
     view = RowBytes.littleEndian(ByteBuffer.wrap(body));
     rescues = schema.rescuesRows();
     Bytes out = conversion.begin(body.length / 2 + 64);

@@ -34,6 +34,7 @@ final class ProtobufEncoder {
   private final Bytes out;
   private final RowParser parser;
   private final @Nullable UnknownFields unknown;
+  private final boolean defaultsNeedColumns;
   private final ProtobufWalk walk = new ProtobufWalk();
   private final Map<FieldDescriptor, Type> newTypes = new HashMap<>();
 
@@ -41,6 +42,7 @@ final class ProtobufEncoder {
     this.row = schema.row();
     this.out = out;
     this.unknown = unknown;
+    defaultsNeedColumns = schema.rules().hasFormerReading();
     parser = new RowParser(row, out, schema.times());
   }
 
@@ -75,7 +77,7 @@ final class ProtobufEncoder {
     walk.forEachField(
         message,
         (name, value) -> {
-          if (struct.indexOf(name) >= 0 || !message.lacks(name)) {
+          if (struct.indexOf(name) >= 0 || defaultsNeedColumns || !message.lacks(name)) {
             member(builder, struct, message.type, name, value);
           } else if (unknown != null) {
             // The descriptor may be ahead of both the table and the sender.

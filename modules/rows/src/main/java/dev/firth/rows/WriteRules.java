@@ -58,6 +58,9 @@ public record WriteRules(Map<String, String> properties) {
   /** No table has it: see {@link #withWholeStructs}. */
   private static final String WHOLE_STRUCTS = "whole-structs";
 
+  /** Nor this: see {@link #withFormerReading}. */
+  private static final String FORMER_READING = "former-reading";
+
   private static final Set<String> OWN_COLUMNS =
       Set.of(
           StreamLayout.BUCKET_COLUMN,
@@ -156,9 +159,25 @@ public record WriteRules(Map<String, String> properties) {
    * stored. It is for comparing a retry with those, and no such row may be stored.
    */
   public WriteRules withWholeStructs() {
+    return with(WHOLE_STRUCTS);
+  }
+
+  /**
+   * These rules as nodes up to 0.6.0 applied them: a protobuf field needs a column even if it was
+   * not sent, and any line of JSON can be a row. It too is only for comparing a retry.
+   */
+  public WriteRules withFormerReading() {
+    return with(FORMER_READING);
+  }
+
+  private WriteRules with(String flag) {
     Map<String, String> more = new TreeMap<>(properties);
-    more.put(WHOLE_STRUCTS, "true");
+    more.put(flag, "true");
     return new WriteRules(more);
+  }
+
+  boolean hasFormerReading() {
+    return properties.containsKey(FORMER_READING);
   }
 
   boolean savesMembers() {

@@ -153,11 +153,13 @@ public final class FirstTries {
             ? List.of(layout)
             : List.of(layout.upTo(schemaId), layout);
     List<WriteRules> history = new ArrayList<>(layout.rules().history());
-    history.addAll(
+    List<WriteRules> former =
         history.stream()
             .filter(WriteRules::rescuesRows)
-            .map(WriteRules::withWholeStructs)
-            .toList());
+            .map(WriteRules::withFormerReading)
+            .toList();
+    history.addAll(former);
+    former.forEach(rules -> history.add(rules.withWholeStructs()));
     List<Supplier<Target>> readings = new ArrayList<>();
     for (int specId : specs) {
       for (StreamLayout naming : namings) {
