@@ -12,7 +12,17 @@
 
 **Measured** in `ManyImportsTest`, whose three tests fail without their fixes. Ninety statuses of three full imports took 94,140 requests, and now take about 31,000, of which 30,000 are the first reading. The rebuild took 261 s of simulated time, and now takes under 30.
 
-**Cost.** Up to 10 MB of heap.
+**On real processes,** rerun by the test of this fix, once each:
+
+| Case | Before | With the fixes above |
+|---|---|---|
+| 400 further parts, with both imports at 60% | 4 in 203 s, with 1.1 million gets | All in 34 s, with 28,388 gets. No worker failed. |
+| The job after the rollback | Timed out after 182 s | Done in 28 s |
+| The list of 7,200 | Timed out after 125 s, and the next list of one took 42 s | **Still timed out,** after 121 s. The next list took 2 s. |
+
+The list's test had covered only the queue. One list alone needed more than its minute, at about seven trips for each import and 64 imports at a time, and the second try began afresh on another node. The 64 are there to bound the memory of plans, which are one trip of the seven. So the other trips now go 256 at a time, and the list took 28 s. `aColdNodeListsImportsAtAPaceOfTheLongestListInAMinute` took 13.9 s for 1,000 imports without that, and is allowed 6. A longer timeout was the other option, but the command would then never leave a paused node.
+
+**Cost.** Up to 10 MB of heap. A long list makes four times as many requests at once.
 
 ## Not fixed
 

@@ -24,7 +24,11 @@ import java.util.stream.Collectors;
  * Lists the imports that are open or closed within about a day: open ones first, then the newest.
  */
 final class Listing {
-  private static final int READS = 64;
+  /** How many plans are read at once. One can take a megabyte. */
+  static final int PLANS = 64;
+
+  /** How many imports' states are read at once. Each takes several trips, and little memory. */
+  static final int STATES = 256;
 
   private final Records records;
   private final Tallies tallies;
@@ -32,7 +36,8 @@ final class Listing {
   private final Status status;
   private final Amendments amendments;
   private final OpenImports open;
-  private final Gate reads = new Gate(READS);
+  private final Gate planReads = new Gate(PLANS);
+  private final Gate stateReads = new Gate(STATES);
 
   Listing(
       Records records,
@@ -57,7 +62,8 @@ final class Listing {
         .thenCompose(
             plans ->
                 Futures.map(
-                        plans.stream().limit(limit).toList(), p -> inTurn(request, () -> entry(p)))
+                        plans.stream().limit(limit).toList(),
+                        p -> inTurn(stateReads, request, () -> entry(p)))
                     .thenApply(
                         entries -> {
                           ObjectNode answer = Json.MAPPER.createObjectNode();
@@ -84,11 +90,12 @@ final class Listing {
     if (ids.isEmpty() || found.size() >= enough) {
       return completedFuture(found);
     }
-    int count = Math.min(ids.size(), Math.max(READS, enough));
+    int count = Math.min(ids.size(), Math.max(PLANS, enough));
     return Futures.map(
             ids.subList(0, count),
             id ->
                 inTurn(
+                    planReads,
                     request,
                     () ->
                         records
@@ -106,7 +113,8 @@ final class Listing {
   }
 
   /** A caller that gives up asks again, and must not then wait behind its own first call. */
-  private <T> CompletableFuture<T> inTurn(ApiRequest request, Supplier<CompletableFuture<T>> read) {
+  private static <T> CompletableFuture<T> inTurn(
+      Gate reads, ApiRequest request, Supplier<CompletableFuture<T>> read) {
     return reads.run(
         1,
         () -> {

@@ -3,7 +3,6 @@ package dev.firth.imports;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.imports.Records.Pending;
-import dev.firth.runtime.Batched;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
 import dev.firth.tables.ImportTables.State;
@@ -17,7 +16,8 @@ import java.util.concurrent.CompletableFuture;
 final class OpenImports {
   private final Records records;
   private final Lifecycle lifecycle;
-  private final Gate reads = new Gate(Batched.RECORDS);
+  private final Gate reads = new Gate(Listing.STATES);
+  private final Gate planReads = new Gate(Listing.PLANS);
   private final Set<Pending> closed = new HashSet<>();
 
   OpenImports(Records records, Lifecycle lifecycle) {
@@ -43,8 +43,8 @@ final class OpenImports {
     if (closed.contains(pending)) {
       return completedFuture(Optional.empty());
     }
-    return records
-        .findPlan(pending.id())
+    return planReads
+        .run(1, () -> records.findPlan(pending.id()).thenApply(plan -> plan.map(Plan::brief)))
         .thenCompose(
             plan ->
                 plan.map(found -> ifOpen(pending, found)).orElse(completedFuture(Optional.empty())))

@@ -76,9 +76,24 @@ class ManyImportsTest {
   }
 
   @Test
+  void aColdNodeListsImportsAtAPaceOfTheLongestListInAMinute() {
+    int count = 1_000;
+    for (int n = 0; n < count; n++) {
+      jobs.load("i" + n, "'append': true");
+    }
+    TestNode cold = new TestNode(jobs.loop, jobs.store);
+    long fromMs = jobs.loop.nowMs();
+
+    assertThat(cold.ask("GET?limit=9999").path("imports")).hasSize(count);
+
+    assertThat(jobs.loop.nowMs() - fromMs).isLessThan(60_000 * count / 9_999);
+  }
+
+  @Test
   void aListWaitsBehindNoneWhoseCallerHasGone() {
-    for (int n = 0; n < 200; n++) {
-      jobs.node.ask("PUT i" + n, Map.of("table", "fleet.history", "parts", 1));
+    int count = 3 * Listing.STATES;
+    for (int n = 0; n < count; n++) {
+      jobs.load("i" + n, "'append': true");
     }
     long fromMs = jobs.loop.nowMs();
     jobs.node.ask("GET?limit=9999");
@@ -93,7 +108,7 @@ class ManyImportsTest {
 
     JsonNode answer = jobs.node.ask("GET?limit=9999");
 
-    assertThat(answer.path("imports")).hasSize(200);
+    assertThat(answer.path("imports")).hasSize(count);
     assertThat(givenUp).allMatch(CompletableFuture::isCompletedExceptionally);
   }
 
