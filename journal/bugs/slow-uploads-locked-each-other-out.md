@@ -30,4 +30,6 @@ The other ways in were run only after the fix, with 2 MB at 200 kB/s to a node o
 
 **Cost.** Room is promised before it is used, so a node holds about half as many staggered slow uploads as would fit in theory. A refused sender tries again within seconds, and Java's client and plain HTTP send a refused body to its end, so links carry bytes in vain. Uploads that take over four minutes are still evicted when memory is short.
 
+This fix [shut out quick uploads](slow-uploads-shut-out-quick-ones.md), so promises now have less of the budget.
+
 **Tests:** `BodyBudgetTest.uploadsKeepEndingHoweverManyArriveAtOnce` and `aPromiseHoldsBackOnlyLargeUploadsAndOnlyWhileItsSenderKeepsUp`, and one for each way in, in `StreamServerTest`, `HttpTest`, `InboxTest` and Kafka's `ConnectionTest`. That class's test of announced bytes now announces a size that can fit, since one that cannot is refused at once.

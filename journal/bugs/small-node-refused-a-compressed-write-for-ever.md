@@ -8,4 +8,6 @@
 
 **Fix.** The budget is at least 90 MiB, in which the largest write fits in both forms. That changes nodes of under about 1150m. The heap's budget still bounds the sum of all uses.
 
-**Test:** `test_the_smallest_node_takes_the_largest_compressed_write`.
+**Test:** `test_the_smallest_node_takes_the_largest_compressed_write`. Without the floor it gives up after 60 s.
+
+The limits on catalog calls and followers' answers follow this budget, so they rose too. A node of 768m outlived `measure.heap call follow all --mb 16`, with at most 213 of its 307 MiB in use after a full collection.

@@ -213,7 +213,7 @@ class HttpTest {
 
   @Test
   void shedsLargeBodiesWhileMemoryIsFullUntilTheUploadThatHoldsItHasStalled() throws Exception {
-    String large = row("r", 1) + " ".repeat(8 << 20);
+    String large = row("r", 1) + " ".repeat(14 << 20);
     try (Socket hog = connect()) {
       hog.getOutputStream()
           .write((head("w:0", Limits.WRITE_BYTES) + " ".repeat(30 << 20)).getBytes(UTF_8));
@@ -237,7 +237,7 @@ class HttpTest {
 
   @Test
   void refusesAnUploadAtItsStartWhileTheRoomIsPromisedToAnother() throws Exception {
-    String body = row("r", 1) + " ".repeat(20 << 20);
+    String body = row("r", 1) + " ".repeat(24 << 20);
     String expecting = "Expect: 100-continue\r\n\r\n";
     try (Socket first = connect();
         Socket second = connect()) {

@@ -29,9 +29,10 @@ import org.jspecify.annotations.Nullable;
  * leave free for smaller ones. And when memory is short, it is taken back from the clients that are
  * not keeping up, whose connections are closed.
  *
- * <p>An upload that is refused starts again from its first byte. So a large one is refused at its
- * start, or else promised the room for all of it: see {@link Claim#expect}. Promises hold back only
- * other large uploads, so a sender takes nothing from small writes by what it only announces.
+ * <p>An upload that is refused starts again from its first byte. So a large one is promised the
+ * room for all of it at its start: see {@link Claim#expect}. Slow links keep their promises for
+ * minutes, so those may take only three quarters. The rest is for all other claims, and for uploads
+ * that need no promise because they arrive quickly.
  */
 public final class BodyBudget {
   /** The least limit at which the largest write fits both compressed and expanded. */
@@ -48,6 +49,12 @@ public final class BodyBudget {
    * clients wait by default. Evicting one that is merely slow would let none on such links end.
    */
   private static final long UPLOAD_MS = 240_000;
+
+  /** An upload without a promise has this long to get up to speed. */
+  private static final long QUICK_START_MS = Timeouts.OVERDUE_MS / 2;
+
+  /** It must then keep a pace at which all of it arrives in this time. */
+  private static final long QUICK_UPLOAD_MS = 2 * Timeouts.SILENT_MS;
 
   /** An upload of up to this size has little to lose, and needs no promise. */
   private static final long SMALL_UPLOAD_BYTES = 32 << 10;
@@ -139,9 +146,23 @@ public final class BodyBudget {
     return used.get() + promised.get();
   }
 
+  /** What the uploads that have a promise hold, or will. */
+  private long setAside() {
+    return arriving.get() + promised.get();
+  }
+
   private long ceilingFor(long claimBytes) {
+    return ceilingFor(claimBytes, limit);
+  }
+
+  private static long ceilingFor(long claimBytes, long roomBytes) {
     double size = Math.log(claimBytes / SMALL_BYTES) / Math.log(Limits.WRITE_BYTES / SMALL_BYTES);
-    return limit - (long) (Math.clamp(size, 0, 1) * (double) limit / 4);
+    return roomBytes - (long) (Math.clamp(size, 0, 1) * (double) roomBytes / 4);
+  }
+
+  /** The ceiling on {@link #used} for a claim that keeps to the room that promises leave. */
+  private long ceilingBesidePromises(long claimBytes) {
+    return arriving.get() + ceilingFor(claimBytes, limit - setAside());
   }
 
   /** A claim and its size at one moment, since sizes change while they are sorted. */
@@ -188,6 +209,15 @@ public final class BodyBudget {
     /** Whether a large upload is arriving. Its buffers may take all of its promise early. */
     private boolean isUpload;
 
+    /** When the large upload began, and what the claim held then and will hold at its end. */
+    private long beganMs;
+
+    private long firstBytes;
+    private long lastBytes;
+
+    /** Whether a large upload is arriving without a promise, and so must be quick. */
+    private boolean isUnpromised;
+
     private boolean awaitsClient;
     private boolean listed;
     private boolean evicted;
@@ -200,45 +230,46 @@ public final class BodyBudget {
 
     /** Holds more, or throws {@link ErrorCode#OVERLOADED} and holds what it did. */
     public void grow(long bytes) {
+      if (isTooSlow()) {
+        promise(Math.max(bytes, lastBytes - held()));
+      }
       if (growAsPromised(bytes)) {
         return;
       }
-      // Most of the time the budget is far from full, and the ceiling need not be worked out.
-      long ceiling = used.get() + bytes < limit / 2 ? limit : ceilingFor(held() + bytes);
+      long ceiling = ceilingToGrowBy(bytes);
       if (used.get() + bytes > ceiling) {
         reclaim(Math.min(limit / 2, ceiling - bytes), this);
+        ceiling = ceilingToGrowBy(bytes);
       }
       growBelow(ceiling, bytes);
     }
 
     /**
      * Asks for room for so many more bytes, which the client has announced, until it has {@link
-     * #arrived}. It is still charged as it grows. Throws {@link ErrorCode#OVERLOADED} if they would
-     * not fit beside all that has been promised to others.
+     * #arrived}. It is still charged as it grows. If there is no room to promise, it may go on only
+     * while it is quick. Throws {@link ErrorCode#OVERLOADED} if it would not fit even then.
      */
     public void expect(long bytes) {
       if (bytes <= SMALL_UPLOAD_BYTES) {
         return;
       }
-      long ceiling = ceilingFor(held() + bytes);
-      if (!fitsBesidePromises(ceiling, bytes)) {
-        reclaim(Math.min(limit / 2, ceiling - bytes), this);
+      begin(held() + bytes);
+      if (!tryPromiseOrReclaim(bytes) && !goOnUnpromised(bytes)) {
+        throw full();
       }
-      promise(ceiling, bytes);
     }
 
     /**
-     * As {@link #grow}, for an upload whose length is not known, so that nothing can be promised.
-     * When memory is short, those that have sent the least make way for it.
+     * As {@link #grow}, for an upload whose length is not known, so that only its next step can be
+     * promised. When memory is short, those that have sent the least make way for it.
      */
     public void growOpenEnded(long bytes) {
       if (held() + bytes > 2 * SMALL_UPLOAD_BYTES) {
-        long ceiling = ceilingFor(held() + bytes);
-        if (!fitsBesidePromises(ceiling, bytes)) {
-          reclaim(Math.min(limit / 2, ceiling - bytes), this);
-          makeWayFor(this, () -> fitsBesidePromises(ceiling, bytes));
+        begin(held() + bytes);
+        if (!tryPromiseOrReclaim(bytes) && !goOnUnpromised(bytes)) {
+          makeWayFor(this, () -> canPromise(bytes));
+          promise(bytes);
         }
-        promise(ceiling, bytes);
         becomeOpenEnded();
       }
       grow(bytes);
@@ -246,10 +277,8 @@ public final class BodyBudget {
 
     /** Notes that the upload has ended, and gives up what is left of its promise. */
     public synchronized void arrived() {
-      if (isUpload) {
-        update(held, 0);
-        setUpload(false);
-      }
+      isUnpromised = false;
+      dropPromise();
     }
 
     /** Counts memory that is already in use, so that others are refused sooner. */
@@ -269,7 +298,7 @@ public final class BodyBudget {
 
     public synchronized void release() {
       update(0, 0);
-      setUpload(false);
+      arrived();
     }
 
     /** Says whether it is now for the client, and not the node, to free this memory. */
@@ -296,8 +325,57 @@ public final class BodyBudget {
       return held + due;
     }
 
-    private boolean fitsBesidePromises(long ceiling, long bytes) {
-      return spokenFor() + bytes <= ceiling && heapHasRoom(bytes);
+    private synchronized long ceilingToGrowBy(long bytes) {
+      if (isUnpromised) {
+        return ceilingBesidePromises(held + bytes);
+      } else if (used.get() + bytes < limit / 2) {
+        // Most of the time the budget is far from full, and the ceiling need not be worked out.
+        return limit;
+      }
+      return Math.max(ceilingFor(held + bytes), ceilingBesidePromises(held + bytes));
+    }
+
+    private synchronized void begin(long totalBytes) {
+      if (!isUpload && !isUnpromised) {
+        beganMs = clock.getAsLong();
+        firstBytes = held;
+      }
+      lastBytes = totalBytes;
+    }
+
+    private synchronized boolean isTooSlow() {
+      return isUnpromised && !isQuick();
+    }
+
+    private synchronized boolean isQuick() {
+      long earnedMs = QUICK_UPLOAD_MS * Math.max(0, held - firstBytes) / (lastBytes - firstBytes);
+      return clock.getAsLong() <= beganMs + QUICK_START_MS + earnedMs;
+    }
+
+    /** Lets a quick upload go on, if so many more bytes fit in the room that promises leave. */
+    private synchronized boolean goOnUnpromised(long bytes) {
+      boolean fits = used.get() + bytes <= ceilingBesidePromises(held + bytes);
+      if (evicted || !isQuick() || !fits || !heapHasRoom(bytes)) {
+        return false;
+      }
+      dropPromise();
+      isUnpromised = true;
+      return true;
+    }
+
+    private synchronized boolean canPromise(long bytes) {
+      return !evicted
+          && spokenFor() + bytes <= ceilingFor(held + bytes)
+          && setAside() + (isUpload ? 0 : held) + bytes <= largestClaim()
+          && heapHasRoom(bytes);
+    }
+
+    private boolean tryPromiseOrReclaim(long bytes) {
+      if (tryPromise(bytes)) {
+        return true;
+      }
+      reclaim(Math.min(limit / 2, largestClaim() - bytes), this);
+      return tryPromise(bytes);
     }
 
     private synchronized boolean heapHasRoom(long bytes) {
@@ -306,12 +384,27 @@ public final class BodyBudget {
           : heap.admitsSmall(use.kind());
     }
 
-    private synchronized void promise(long ceiling, long bytes) {
-      if (evicted || !fitsBesidePromises(ceiling, bytes)) {
+    private void promise(long bytes) {
+      if (!tryPromise(bytes)) {
         throw full();
       }
+    }
+
+    private synchronized boolean tryPromise(long bytes) {
+      if (!canPromise(bytes)) {
+        return false;
+      }
+      isUnpromised = false;
       setUpload(true);
       update(held, bytes);
+      return true;
+    }
+
+    private void dropPromise() {
+      if (isUpload) {
+        update(held, 0);
+        setUpload(false);
+      }
     }
 
     private synchronized void becomeOpenEnded() {

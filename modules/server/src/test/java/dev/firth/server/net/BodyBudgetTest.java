@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.firth.runtime.HeapBudget;
 import dev.firth.runtime.MemoryUse;
@@ -15,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BodyBudgetTest {
   private static final int MB = 1 << 20;
@@ -120,7 +122,7 @@ class BodyBudgetTest {
     BodyBudget.Claim slow = promise("slow", 30 * MB);
     promise("silent", 30 * MB);
     promise("also silent", 29 * MB);
-    assertThatThrownBy(() -> promise("fifth", 30 * MB)).isInstanceOf(FirthException.class);
+    assertThatThrownBy(() -> promise("fifth", 32 * MB)).isInstanceOf(FirthException.class);
     assertThat(budget.hasRoomToWait()).isTrue();
     budget.during(100L * MB, () -> completedFuture(null)).join();
     for (int second = 0; second < 10; second++) {
@@ -134,6 +136,86 @@ class BodyBudgetTest {
     }
 
     assertThat(hungUp).containsExactlyInAnyOrder("dribbling", "silent", "also silent");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000, true", "2000000, true", "2000000, false", "20000000, true"})
+  void slowUploadsLeaveRoomForQuickOnesAndForExpanding(int slowBytes, boolean announced) {
+    List<BodyBudget.Claim> slow = fillWithSlowUploads(slowBytes);
+
+    for (int megabytes : List.of(1, 2, 4, 25)) {
+      BodyBudget.Claim quick = budget.openFor(() -> hungUp.add("quick"));
+      quick.expect(announced ? (long) megabytes * MB : -1);
+      for (int step = 0; step < 4; step++, nowMs += 10) {
+        if (announced) {
+          quick.grow((long) megabytes * MB / 4);
+        } else {
+          quick.growOpenEnded((long) megabytes * MB / 4);
+        }
+      }
+      quick.release();
+      budget.during((long) megabytes * MB, () -> completedFuture(null)).join();
+    }
+
+    assertThat(hungUp).isEmpty();
+    slow.forEach(BodyBudget.Claim::release);
+    assertThat(budget.used()).isZero();
+  }
+
+  @Test
+  void anUploadWithoutAPromiseIsRefusedAsSoonAsItProvesSlow() {
+    List<BodyBudget.Claim> slow = fillWithSlowUploads(2 * MB);
+    BodyBudget.Claim refused = promise("refused", 2 * MB);
+    BodyBudget.Claim lucky = promise("lucky", 2 * MB);
+    refused.grow(50_000);
+    lucky.grow(50_000);
+    nowMs += 1_000;
+
+    assertThatThrownBy(() -> refused.grow(50_000)).isInstanceOf(FirthException.class);
+
+    slow.getFirst().release();
+    refused.release();
+    lucky.grow(50_000);
+    nowMs += 60_000;
+    lucky.grow(2 * MB - 100_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing tells an upload of over four minutes from a sender that only holds memory",
+      withExceptions = AssertionError.class)
+  void anUploadOfTenMinutesKeepsItsRoomWhileOthersWantIt() {
+    BodyBudget.Claim steady = promise("steady", 30 * MB);
+    budget.open().grow(80 * MB);
+    for (int second = 0; second < 600; second++, nowMs += 1_000) {
+      steady.moved(30 * MB / 600);
+      var _ = catchThrowable(() -> budget.open().expect(60 * MB));
+    }
+
+    assertThat(hungUp).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Slow uploads leave a quarter of the budget, which is too little on a small node",
+      withExceptions = FirthException.class)
+  void theLargestWriteFitsBesideSlowUploads() {
+    fillWithSlowUploads(2 * MB);
+
+    promise("largest", Limits.WRITE_BYTES).grow(Limits.WRITE_BYTES);
+
+    assertThat(hungUp).isEmpty();
+  }
+
+  /** Each has all of its buffer, and is not yet behind. */
+  private List<BodyBudget.Claim> fillWithSlowUploads(int bytes) {
+    List<BodyBudget.Claim> begun = new ArrayList<>();
+    for (int n = 0; n < budget.limit() / bytes; n++) {
+      var _ = catchThrowable(() -> begun.add(promise("slow", bytes)));
+    }
+    nowMs += 1_000;
+    begun.removeIf(claim -> catchThrowable(() -> claim.grow(bytes)) != null);
+    return begun;
   }
 
   @Test

@@ -35,6 +35,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class StreamServerTest extends StreamFixture {
@@ -197,6 +198,18 @@ class StreamServerTest extends StreamFixture {
 
     assertThat(answers(channel)).isEqualTo(Map.of(1, "overloaded", 2, "ack"));
     assertThat(budget.used()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A refused frame is answered only once all of it has been passed over",
+      withExceptions = AssertionError.class)
+  void theSenderOfARefusedFrameHearsBeforeItHasSentTheRest() {
+    ByteBuf large = frame(1, share(TABLE, "large", 0, "k".repeat(2 << 20)));
+
+    send(channel, large.writerIndex(50_000));
+
+    assertThat(answers(channel)).containsEntry(1, "overloaded");
   }
 
   @Test
