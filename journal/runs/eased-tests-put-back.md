@@ -53,6 +53,7 @@ Someone who had made neither the changes nor the repairs above read each against
 | Kafka's two doublings, which the list above leaves out | The paused parent lives on as an expected failure in `ParentsTest`. The key that moves late has no test: such a doubling is now refused without consent, and that is tested. |
 | Torn lines, also left out | Still easier, on purpose. A tear that leaves a valid file cannot be told from data. |
 | `InterleavedPartitionsTest` | **It had been eased** when it came to share `SmallHeap`: smaller objects, an old generation of 89 MiB for 67, and 480 MiB of direct memory for 100. It has its own flags again, and passes. |
+| The posted write beside a backlog, now a story for one pinned seed | Sound. It has the same 15 s and buffers, needs no storm, and counts a miss only if later writes have passed it. It no longer runs a seed's other checks, which the other seeds do. |
 | `JsonRoomTest` | The same calls and assertion, now with a heap of 480 MiB, as a node has. The case that still fails has its own test. |
 
-Both rolling tests run today's code against itself without its highest level, so neither can show what 0.6.0 really does.
+Both rolling tests run today's code against itself without its highest level, so neither can show what 0.6.0 really does. [Runs with the real release](upgrade-from-0.6.0.md) were made by hand.
