@@ -52,6 +52,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [An old writer's `written` answered from the next table of its name](written-from-next-table.md)
 - [Other protobuf rows pass for a duplicate](duplicate-by-the-old-reading.md)
 - [Past the memory for IDs, a stream's new writes read the store one by one](new-ids-read-one-by-one.md)
+- [A true retry of a protobuf message was refused after the upgrade](protobuf-retry-refused-after-upgrade.md)
 
 ## Failure detection and takeover
 
@@ -117,6 +118,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [A file of sparse, wide rows killed each node that followed or merged it](sparse-rows-killed-their-readers.md)
 - [One acknowledged write of sparse, wide rows killed every node](sparse-write-killed-every-node.md)
 - [A very large call on a stuck table held up other large calls](stuck-call-held-up-large-calls.md)
+- [Slow uploads shut out gateways' writes](slow-uploads-shut-out-quick-ones.md)
 
 ## Commits, versions and clocks
 
@@ -140,6 +142,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [A step of the store's clock cut the grace period short](store-clock-cut-grace.md)
 - [Versions held a write without an earlier one, as dates were worked out after the fact](dates-worked-out-after-the-fact.md)
 - [Two owners' large flushes never met, and their table stopped for good](large-flushes-never-met.md)
+- [Before an upgrade was finished, one very large offer stopped its table](large-flush-waited-for-the-level.md)
 
 ## Changing and dropping tables
 
@@ -233,6 +236,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [What else shortens the grace period, or deletes files that Firth needs](readers-and-engines-own-deletes.md)
 - [Consumers skipped records that were within their retention](root-took-young-thinned-rows.md)
 - [A view gave a struct's members under each other's names](view-swapped-struct-members.md)
+- [Overwrites still removed unread rows: their own application's, after an EXPLAIN, and in Trino's queue](overwrites-removed-their-own-applications-rows.md)
 
 ## Compaction, garbage and erasure
 
@@ -292,6 +296,9 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [Erasures that overlapped took followers' offsets](overlapping-erasures-took-offsets.md)
 - [A position delete could keep a row through an erasure](position-deletes-with-rows-passed-an-erasure.md)
 - [An erasure missed an old version in a bucket with suspended versioning](suspended-bucket-hid-old-versions.md)
+- [An erasure took another table's lists of inputs](erasure-took-another-tables-inputs.md)
+- [Rows for every time to come kept old rows](future-rows-kept-others.md)
+- [Files with future times were no longer merged](future-times-stopped-merges.md)
 
 ## The object store
 
@@ -397,6 +404,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [Kafka's consumers skipped rows at positions that a restore could not place](positions-that-a-restore-could-not-place.md)
 - [A restore could get a lower epoch than the one that it undid](restores-had-three-clocks.md)
 - [A woken node missed a restore, and obeyed a revoked token](woken-node-missed-restores-and-revocations.md)
+- [`firth mark-restored` could record nothing](mark-beside-a-recorded-restore.md)
 
 ## Imports
 
@@ -635,6 +643,9 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [The Python client kept every writer that it had made](python-client-kept-closed-writers.md)
 - [A few refused writes a second held a spool's good rows back without limit](refusals-held-a-spool-back.md)
 - [A spool's old rows entered a new table of the same name](spool-filled-the-next-table-of-its-name.md)
+- [A nested object of a torn body was stored as a good row](parts-of-torn-json-became-rows.md)
+- [A row that no column could mend still chose a type](rows-that-stay-bad-chose-types.md)
+- [A slow answer let a spool's old rows into a new table](slow-answer-let-old-rows-into-a-new-table.md)
 
 ## Followers and Kafka
 
@@ -701,6 +712,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [A search for the highest timestamp gave the first record](search-for-the-highest-timestamp.md)
 - [`validate_only` passed topics that were then refused](topic-check-passed-refused-topics.md)
 - [A topic that should delete nothing deleted its records](topic-settings-were-checked-against-the-forbidden.md)
+- [Kafka's requests were held against old revocations after a stop of the clocks](kafka-requests-after-stopped-clocks.md)
 
 ## Commands, operations and security
 
@@ -753,6 +765,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [A load's answer held the caller's whole token](loads-gave-the-callers-token-away.md)
 - [Revoking the subject of a token that names none did nothing](revoked-subject-still-wrote.md)
 - [The status understated lags, and overstated the nodes needed](status-understated-trouble.md)
+- [After a restore, the new admin's Spark could not commit](hold-refused-a-loads-token.md)
 
 ## Tests and benchmarks
 

@@ -125,6 +125,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [`fleet-kill` in turn with 0.4.0](fleet-kill-beside-0.4.md)
 - [The time limits on an idle machine, before 0.5.0](time-limits-before-0.5.md)
 - [`fleet` with cells and a bounded log](fleet-with-cells-and-a-bounded-log.md): in turn with 0.5.0, and no faster.
+- [What the fixes of 0.7.0 cost `fleet`](what-the-fixes-of-0.7-cost.md)
 
 ## Tests and benchmarks
 
@@ -135,6 +136,8 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [New seeds after the changes to answers, letters and marks](seeds-after-held-answers.md)
 - [0.5.0's nodes on the harder tests](baseline-on-honest-rigs.md)
 - [The fault tests that had been eased, put back or reviewed](eased-tests-put-back.md)
+- [Review of the fault tests that the catalog's fixes changed](review-of-changed-catalog-tests.md)
+- [Review of the tests that the fixes to upkeep changed](review-of-changed-upkeep-tests.md)
 
 ## Damage, restores and stuck tables
 
