@@ -103,6 +103,15 @@ To close the rest, a change of referees must pass through majorities of both the
 
 This is no term, since a node could tell. It stays a known issue.
 
+Before 0.7.0 we weighed four more ways, on paper only. **None was built,** so the referees with a joint change are still the fix that is left to try.
+
+| Way | The doubt |
+|---|---|
+| Check at each flush, and move the dates since the last check | An heir has only the log, so it must doubt every unflushed row. Takeovers in a row then leave no time at which to cut. |
+| Have all of a table's owners confirm each cut before any passes it | A version then waits for every takeover, which breaks the 10 s in chains of failures |
+| Three referees for the whole cluster, whose change passes through the store | It is the simplest to prove, but every node would call the same three |
+| Keep the latest date on the store | It adds a trip to every acknowledgement, on one key |
+
 **Tests.** `StoppedClocksStoriesTest`, whose `aWriteKeepsItsPlaceThoughTwoNodesAreStoppedTogether` is expected to fail.
 
 ## Three tests that the new draws broke

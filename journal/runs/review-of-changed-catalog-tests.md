@@ -13,3 +13,5 @@ Read by someone who did not write those changes, from the differences since 0.6.
 | `test_sparks_statements_remove_only_the_imported_rows…` | It truncates in a new application | **Weaker, and left.** It avoids a new refusal of an ordinary statement. That is now shown by `anApplicationsSecondDeleteRemovesANewFileUnderTheFirstSchema`, which is expected to fail. |
 
 The review itself changed one step. `aSearchForWholeFilesVouchesForNoLaterStatementOfItsLoad` had a `TRUNCATE` succeed through a load that had served a query. It now uses a new load for that, and a new test requires the refusal.
+
+A second reader found that step right. The old one required a success in just the case that loses rows, and both of the test's refusals are still asserted.
