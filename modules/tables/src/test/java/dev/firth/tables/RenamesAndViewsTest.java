@@ -20,6 +20,8 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.view.ViewMetadataParser;
+import org.apache.iceberg.view.ViewVersion;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -209,6 +211,38 @@ class RenamesAndViewsTest {
     assertThat(cluster.loop.await(node.tables.list())).containsExactly(name("night"));
     call("DELETE", "namespaces/fleet/tables/night", Map.of(), "", Access.OPEN);
     assertThat(text(node.call("DELETE", "v1/namespaces/fleet", ""))).contains("is not empty");
+  }
+
+  /** The second is the same again, as when two commands race. The third has other SQL. */
+  @Test
+  void aViewIsReplacedThoughItHasThatSchemaAlready() {
+    createView("latest", Access.OPEN);
+    String column = "{'id': 1, 'name': 'n', 'type': 'long', 'required': false}";
+
+    assertThat(replaceView(column, "SELECT n")).containsExactly(2, 1);
+    assertThat(replaceView(column, "SELECT n")).containsExactly(2, 1);
+    assertThat(replaceView(column, "SELECT n + 1")).containsExactly(3, 1);
+    assertThat(replaceView("", "SELECT 1")).containsExactly(1, 0);
+  }
+
+  /** Gives the IDs of the view's current version and of that version's schema. */
+  private List<Integer> replaceView(String column, String sql) {
+    String json =
+        """
+        {'requirements': [], 'updates': [
+         {'action': 'add-schema', 'schema': {'type': 'struct', 'fields': [%s]}},
+         {'action': 'add-view-version', 'view-version': {'version-id': 1, 'timestamp-ms': 1,
+          'schema-id': -1, 'summary': {}, 'default-namespace': [],
+          'representations': [{'type': 'sql', 'sql': '%s', 'dialect': 'trino'}]}},
+         {'action': 'set-current-view-version', 'view-version-id': -1}]}"""
+            .formatted(column, sql);
+    JsonNode body = Json.read(json.replace('\'', '"').getBytes(UTF_8), JsonNode.class);
+    ApiResponse answer = call("POST", "namespaces/fleet/views/latest", Map.of(), body, Access.OPEN);
+    assertThat(answer.status()).as(text(answer)).isEqualTo(200);
+    ViewVersion current =
+        ViewMetadataParser.fromJson(Json.read(answer.body(), JsonNode.class).path("metadata"))
+            .currentVersion();
+    return List.of(current.versionId(), current.schemaId());
   }
 
   @Test

@@ -117,9 +117,7 @@ final class ViewCalls {
               TableRules.judge(
                   () -> {
                     asked.requirements().forEach(requirement -> requirement.validate(base));
-                    ViewMetadata.Builder next = ViewMetadata.buildFrom(base);
-                    asked.updates().forEach(one -> one.applyTo(next));
-                    return next.build();
+                    return ViewUpdates.apply(base, asked.updates());
                   }));
         };
     return context
