@@ -3,7 +3,8 @@
     spark-submit examples/spark_import.py http://node:8471 night-42 fleet.history /data/history 200
 
 Run it again with the same ID to resume. Executors need pyarrow, and keys for the store in the usual
-AWS variables. Spark may retry a task or run it twice: Firth keeps one attempt at each part.
+AWS variables. If the cluster needs FIRTH_TOKEN or FIRTH_TLS_CA, set them on the executors too.
+Spark may retry a task or run it twice: Firth keeps one attempt at each part.
 
 The source is read twice. The first pass pins each part's count and checksum in the plan, and a task
 reports only rows that match them. So neither a stopped task nor a changed source can spoil a part.
@@ -11,6 +12,7 @@ reports only rows that match them. So neither a stopped task nor a changed sourc
 
 import json
 import os
+import ssl
 import sys
 import time
 import urllib.error
@@ -186,9 +188,10 @@ def call(method: str, url: str, body: object = None, tries: int = 8) -> Any:
     if token := os.environ.get("FIRTH_TOKEN"):
         headers["Authorization"] = f"Bearer {token}"
     data = None if body is None else json.dumps(body).encode()
+    trust = ssl.create_default_context(cafile=os.environ.get("FIRTH_TLS_CA"))
     try:
         request = urllib.request.Request(url, data, headers, method=method)
-        with urllib.request.urlopen(request, timeout=120) as answer:
+        with urllib.request.urlopen(request, timeout=120, context=trust) as answer:
             return json.load(answer)
     except urllib.error.HTTPError as refusal:
         if refusal.code not in (429, 503) or tries == 1:

@@ -2,6 +2,7 @@
 
 import json
 import re
+import runpy
 import shutil
 import ssl
 import subprocess
@@ -22,7 +23,7 @@ from pyiceberg.exceptions import ForbiddenError
 
 import firth
 from browser import browser
-from dev_cluster import DevCluster, dev_cluster, eventually
+from dev_cluster import ROOT, DevCluster, dev_cluster, eventually
 
 SECRET = "only these tests know this secret of theirs"
 SCHEMA = pa.schema([pa.field("robot", pa.string(), nullable=False)])
@@ -348,6 +349,21 @@ def test_a_follower_fails_only_if_its_next_token_is_refused_too(secured: Secured
         with pytest.raises(firth.FirthError) as raised:
             follower.poll(1)
         assert raised.value.code == "unauthenticated"
+
+
+def test_the_spark_example_trusts_the_clusters_authority(
+    secured: Secured, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    call = runpy.run_path(str(ROOT / "examples" / "spark_import.py"))["call"]
+    url = f"{secured.cluster.url}/api/imports"
+    monkeypatch.setenv("FIRTH_TOKEN", secured.token("admin"))
+    monkeypatch.delenv("FIRTH_TLS_CA", raising=False)
+    with pytest.raises(OSError, match="CERTIFICATE_VERIFY_FAILED"):
+        call("GET", url, tries=1)
+
+    monkeypatch.setenv("FIRTH_TLS_CA", secured.certificate)
+
+    assert "imports" in call("GET", url, tries=1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="adding a column needs admin")
