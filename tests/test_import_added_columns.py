@@ -182,3 +182,16 @@ def test_a_key_beyond_the_sample_gets_its_column(
         cluster.firth(command, table, str(file), *options)
     assert types(cluster, table, "late0", "late1", "late2") == ["double"] * 3
     assert cluster.read(table, 3603).num_rows == 3603
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a named plan is not made again")
+def test_a_key_beyond_the_sample_gets_its_column_under_an_id(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    rows = [f'{{"n": 1, "pad": "{"x" * 1000}"}}'] * 1200
+    (file := tmp_path / "rows.json").write_text("\n".join([*rows, '{"n": 9, "late": 0.5}']))
+
+    done = cluster.firth("import", table, str(file), "--id", table, check=False)
+
+    assert "'late'" not in done.stderr or done.returncode == 0, done.stderr
+    done.check_returncode()

@@ -227,3 +227,53 @@ def test_an_import_passes_over_a_silent_node(
         cluster.firth("import", table, str(rows), "--url", urls)
         assert "the one node" in cluster.firth("drain", "--url", urls, check=False).stderr
     assert cluster.read(table, 2)["n"].to_pylist() == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="asking and noting are two steps")
+def test_only_one_of_two_racing_commands_writes_a_file(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    create = "table", "create", table, "robot string, n long", "--key=robot"
+    cluster.firth(*create, check=False).check_returncode()
+    file, copy = tmp_path / "file.csv", tmp_path / "copy.csv"
+    for path in file, copy:
+        path.write_text("robot,n\nr1,1\nr2,2\n")
+    rival: list[int] = []
+    first = threading.Lock()
+
+    def meddler(step: str, send: Send) -> tuple[int, Any]:
+        """The rival runs just before this command first notes its file."""
+        if step == "sent-files":
+            with first:
+                if not rival:
+                    rival.append(cluster.firth("write", table, str(copy), check=False).returncode)
+        return send()
+
+    with meddled(cluster, meddler, "write", table, str(file)) as run:
+        status = run.wait(120)
+    if rival != [0]:
+        pytest.fail(f"The rival, which came first, ended with {rival}")
+    assert status != 0, "both commands wrote the rows"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it tries each earlier night's ID")
+def test_a_job_under_one_staging_name_asks_no_more_as_nights_pass(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    stage = f"{table}_stage"
+    asked: list[set[str]] = []
+
+    def meddler(step: str, send: Send) -> tuple[int, Any]:
+        if step.startswith(stage):
+            asked[-1].add(step)
+        return send()
+
+    for night in range(4):
+        asked.append(set())
+        (file := tmp_path / "labels.csv").write_text(f"n\n{night}\n")
+        with meddled(cluster, meddler, "import", stage, str(file)) as run:
+            if run.wait(120):
+                pytest.fail(f"The import of night {night} failed")
+        cluster.firth("table", "rename", stage, table, "--replace", check=False).check_returncode()
+
+    assert len(asked[-1]) <= len(asked[1]), "the IDs that it asks about"

@@ -20,6 +20,7 @@ from confluent_kafka import Producer
 from pyarrow import flight
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import ForbiddenError
+from pyiceberg.types import StringType
 
 import firth
 from browser import browser
@@ -386,3 +387,26 @@ def test_a_token_for_writes_sends_rows_that_end_in_a_delimiter(
     (file := tmp_path / "counts.csv").write_text("r1,3,\n")
     write = "write", "logs.counts", str(file), "--no-header"
     secured.cluster.firth(*write, *access, secured.token("write"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot see the empty fields")
+def test_a_token_for_writes_keeps_the_order_of_cells_after_an_engine_has_added_a_column(
+    secured: Secured, tmp_path: Path
+) -> None:
+    def run(scope: str, *command: str) -> subprocess.CompletedProcess[str]:
+        access = "--tls-ca", secured.certificate, "--token", secured.token(scope)
+        return secured.cluster.firth(*command, *access, check=False)
+
+    (first := tmp_path / "first.csv").write_text("robot,fault,depot\nr1,,north\n")
+    run("admin", "import", "logs.depots", str(first), "--key=robot").check_returncode()
+    table = secured.catalog("admin").load_table("logs.depots")
+    table.update_schema().add_column("fault", StringType()).commit()
+    (second := tmp_path / "second.csv").write_text("r2,motor,south\n")
+
+    def depots() -> list[str] | None:
+        found = sorted(table.refresh().scan().to_arrow()["depot"].to_pylist())
+        return found if len(found) == 2 else None
+
+    # A refusal is right too, and is what a token that also reads gets.
+    if not run("write", "write", "logs.depots", str(second), "--no-header").returncode:
+        assert eventually(depots, "both rows") == ["north", "south"]

@@ -416,6 +416,20 @@ class EngineOverwritesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "An overwrite by an empty frame that the query read sends the same requests",
+      withExceptions = IllegalStateException.class)
+  void aTruncationOfPartitionsCommitsAfterAQuery() {
+    flush(10);
+    engine.load().reportQuery("job", 1);
+    flush(11);
+
+    truncation(engine.load()).commit();
+
+    assertThat(engine.numbers()).isEmpty();
+  }
+
+  @Test
   void aSlowTruncationLeavesTheRowsThatCameAfterItBegan() {
     flush(10);
     Engine loaded = engine.load();

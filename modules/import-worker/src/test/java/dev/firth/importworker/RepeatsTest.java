@@ -274,19 +274,45 @@ class RepeatsTest {
     assertThat(stopsForOld(print(log("", rows).replace("1000001", "7000001")), false)).isFalse();
   }
 
-  /** The alias is what it gave a file of these stored bytes. */
   @Test
   void aGzipLogOfTheLastReleaseIsFoundAfterItHasGrown() throws IOException {
     byte[] loaded = gzip(log("", 100_000));
-    String sample =
-        Alias.digest(Arrays.copyOf(loaded, 4096))
-            + Alias.digest(Arrays.copyOfRange(loaded, 61_440, 65_536));
-    table.add(Alias.of(sample + " ends in 65536 1048576"));
+    loadAsTheLastReleaseDid(loaded);
     ByteArrayOutputStream grown = new ByteArrayOutputStream();
     grown.writeBytes(loaded);
     grown.writeBytes(gzip("7\n"));
     assertThat(stopsForOld(print(grown.toByteArray()), false)).isTrue();
     assertThat(stopsForOld(print(gzip(log("-%d\n", 100_000))), false)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only its packed bytes are known", withExceptions = AssertionError.class)
+  void aGzipLogOfTheLastReleaseIsFoundUnpackedUnderAnotherName() throws IOException {
+    assertStopsAfterAGzipLog(log("", 100_000).getBytes(UTF_8));
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only its packed bytes are known", withExceptions = AssertionError.class)
+  void aGzipLogOfTheLastReleaseIsFoundPackedAnew() throws IOException {
+    ByteArrayOutputStream inTwoMembers = new ByteArrayOutputStream();
+    inTwoMembers.writeBytes(gzip("n\n"));
+    inTwoMembers.writeBytes(gzip(log("%d\n", 100_000)));
+    assertStopsAfterAGzipLog(inTwoMembers.toByteArray());
+  }
+
+  private void assertStopsAfterAGzipLog(byte[] itsCopy) throws IOException {
+    loadAsTheLastReleaseDid(gzip(log("", 100_000)));
+    Fingerprint copy = print(itsCopy);
+
+    assertThat(stopsForOld(copy, false) || stops(copy)).as("the copy stops the job").isTrue();
+  }
+
+  /** The alias is what it gave a file of these stored bytes, between 64 kB and 1 MB of them. */
+  private void loadAsTheLastReleaseDid(byte[] stored) {
+    String sample =
+        Alias.digest(Arrays.copyOf(stored, 4096))
+            + Alias.digest(Arrays.copyOfRange(stored, 61_440, 65_536));
+    table.add(Alias.of(sample + " ends in 65536 1048576"));
   }
 
   /** The aliases are those that it gave the text "n,v\n0,boot\n1,a". */

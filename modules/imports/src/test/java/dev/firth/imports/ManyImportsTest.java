@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.SchemaParser;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -62,9 +63,7 @@ class ManyImportsTest {
       beforeLast = jobs.node.table("GET").at("/metadata/current-snapshot-id").asLong();
       jobs.load("night" + day, "'new_files': true, 'inputs': ['/" + day + "']", "mon");
     }
-    String move =
-        "{'requirements': [], 'updates': [{'action': 'set-snapshot-ref', 'ref-name': 'main', 'type': 'branch', 'snapshot-id': %d}]}";
-    jobs.node.catalog("POST", "/fleet/tables/history", json(move.formatted(beforeLast)));
+    rollBackTo(beforeLast);
     TestNode cold = new TestNode(jobs.loop, jobs.store);
     long fromMs = jobs.loop.nowMs();
 
@@ -87,6 +86,29 @@ class ManyImportsTest {
     assertThat(cold.ask("GET?limit=9999").path("imports")).hasSize(count);
 
     assertThat(jobs.loop.nowMs() - fromMs).isLessThan(60_000 * count / 9_999);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only an import's outcome says which table it loaded",
+      withExceptions = AssertionError.class)
+  void aRollbackCostsNoRequestForEachImportOfOtherTables() {
+    int others = 500;
+    jobs.load("monday", "'new_files': true, 'inputs': ['/0']", "mon");
+    long monday = jobs.node.table("GET").at("/metadata/current-snapshot-id").asLong();
+    jobs.load("tuesday", "'new_files': true, 'inputs': ['/1']", "tue");
+    for (int n = 0; n < others; n++) {
+      Object schema = json(SchemaParser.toJson(Jobs.SCHEMA));
+      jobs.node.ask("PUT other" + n, Map.of("table", "fleet.t" + n, "parts", 1, "schema", schema));
+      jobs.node.ask("POST other" + n + "/abort");
+    }
+    rollBackTo(monday);
+    TestNode cold = new TestNode(jobs.loop, jobs.store);
+    cold.stop();
+
+    cold.ask("POST fleet.history/loaded-files", Map.of("files", List.of("/0", "/1")));
+
+    assertThat(cold.store.requests).as("requests").isLessThan(others / 2);
   }
 
   @Test
@@ -125,6 +147,12 @@ class ManyImportsTest {
     jobs.loop.advance(PATIENCE_MS);
 
     assertThat(commits).allMatch(commit -> commit.state() == Future.State.SUCCESS);
+  }
+
+  private void rollBackTo(long snapshot) {
+    String move =
+        "{'requirements': [], 'updates': [{'action': 'set-snapshot-ref', 'ref-name': 'main', 'type': 'branch', 'snapshot-id': %d}]}";
+    jobs.node.catalog("POST", "/fleet/tables/history", json(move.formatted(snapshot)));
   }
 
   /** Its parts' records are copies of the first's, which is all that a status reads. */

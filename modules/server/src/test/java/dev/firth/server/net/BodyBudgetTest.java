@@ -219,6 +219,14 @@ class BodyBudgetTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "An upload that needs over four minutes is taken for one that dribbles",
+      withExceptions = AssertionError.class)
+  void someUploadsEndThoughEachTakesTenMinutes() {
+    assertThat(uploadsEnded(150, true, 600)).as("uploads that ended").isPositive();
+  }
+
+  @Test
   void theLeastBudgetTakesTheLargestWriteCompressedAndExpanded() {
     BodyBudget least = new BodyBudget(BodyBudget.LEAST_BYTES, () -> nowMs);
 
