@@ -26,3 +26,11 @@
 **What no node can fix.** A snapshot of disks that is not marked leaves the store as it was at a stop. An offset that is a little beyond the end is then also what a program sends to seek past the end, so it keeps Kafka's answer. Once the bucket has been refilled, the request is the same bytes as a right one.
 
 **Tests:** `OffsetShiftTest`, `RestoreTest.aConsumerOfALaterTableReadsAllOfTheOneThatComesBack` and `anOffsetOfALaterEpochIsAnErrorThatResetsNothing`, and `RestoreSeedsTest`.
+
+## The tests, as judged by a second reader
+
+**`OffsetShiftTest.anOffsetFarPastTheBackupGoesBackOnlyToItsEnd`** went from 10^11 to 4 × 10^9. The old one was wrong: 10^11 is the first offset of a name's eleventh table, and it required the skip in the first story above. But that offset had left the test. It is back, and must go to the earliest row.
+
+**`RestoreSeedsTest` was weak.** We planted the plainest fault: `Restores.resume` never moved a position back. Two of the three seeds passed, and the third failed only by an offset out of range. Readers must have all rows only at a story's end, and by then a drop or another restore had removed those that they had skipped. Each story now also ends with a restore that undoes rows which all have read, and then refills their offsets. With the same fault, all three seeds fail, two of them on skipped rows. It costs about a quarter more time.
+
+**Also tried,** on real processes with tokens: librdkafka's running, grouped and bare consumers of a reused name, through a restore onto one node of 0.6.0 and one of this release. They skipped nothing, whichever started first.

@@ -25,3 +25,13 @@ A fourth: after going back to 0.5.0 with the newer command, the next upgrade shi
 **Not fixable:** a store that 0.6.0's command has marked and 0.5.0 has then run on. Nothing in it says so.
 
 **Tests:** `CopyCheckTest`, and `RestoreSeedsTest`.
+
+## Changed fault tests, as judged by a second reader
+
+| Test | Was the old one wrong? | As strict? |
+|---|---|---|
+| `test_backup.py`, "again before any takeover" | Its set-up was: it used the command to leave a record, which the command no longer writes | Yes. It ignores the node's exit status, but still requires two records, and a real node is closer to the fault. |
+| `CopyCheckTest`, a marked copy | It described the old split of the work. The command made the hold then, and the node does now. | Yes: one record and one hold, now over two starts |
+| `CopyCheckTest`, a running node | Yes. One heartbeat is also what a node gives that wakes and exits. | Not quite: its loop allowed a start to wait for any number of heartbeats. It now allows four. |
+
+The new rule for marks also [had a hole](mark-beside-a-recorded-restore.md).

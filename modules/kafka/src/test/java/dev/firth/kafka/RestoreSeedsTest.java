@@ -88,13 +88,28 @@ class RestoreSeedsTest {
           readers.forEach(reader -> read(reader, random.nextInt(3) * 4 * random.nextInt(6)));
           change();
         }
-        write();
-        readers.forEach(reader -> read(reader, Integer.MAX_VALUE));
+        writeAndReadAll(1);
+        undoWhatAllHaveRead();
       } finally {
         System.out.println("Seed " + seed + ": " + story);
         readers.forEach(StoryReader::close);
       }
     }
+  }
+
+  /** A drawn story may drop every row that a reader has skipped, so each also gets this ending. */
+  private void undoWhatAllHaveRead() throws Exception {
+    backUp();
+    writeAndReadAll(1);
+    restore(backups.size() - 1);
+    writeAndReadAll(4);
+  }
+
+  private void writeAndReadAll(int writes) throws Exception {
+    for (int i = 0; i < writes; i++) {
+      write();
+    }
+    readers.forEach(reader -> read(reader, Integer.MAX_VALUE));
   }
 
   private void change() throws Exception {
