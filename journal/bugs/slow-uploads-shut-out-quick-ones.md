@@ -22,7 +22,7 @@
 
 A repeat took 5 of 319 such writes with the bug, and all 228 with the fix.
 
-The first bug stays fixed: 250 uploads of 2 MB at 100 kB/s ended in 89 s with Python's writers, and in 103 s with Java's. On a node of 768m, 150 Kafka producers that each pipelined three records of 900 kB were done in 75 s, and 150 Flight streams in 76 s, with every row once and in order. No gateway's write was refused beside 40 senders that announced 30 MB and stayed silent, nor among 180 gateways that sent 50 kB to 2 MB to a node of 1200m. 0.6.0 refused 5% of those, but in a run that sent over twice as many.
+The first bug stays fixed: 250 uploads of 2 MB at 100 kB/s ended in 89 s with Python's writers, and in 103 s with Java's. On a node of 768m, 150 Kafka producers that each pipelined three records of 900 kB were done in 75 s, and 150 Flight streams in 76 s, with every row once and in order. No gateway's write was refused beside 40 senders that announced 30 MB and stayed silent. When 180 gateways sent 50 kB to 2 MB to a node of 1200m, in alternate runs, it refused 3.5% and 7.0%, and 0.6.0 refused 7.1% and 8.0%. But 0.6.0 took more writes: 3,846 and 3,933, against 3,442 and 3,692. The cores were shared, and the cause was not looked for.
 
 **Cost.** A node holds about a tenth fewer slow uploads of 2 MB at once. A surplus one is refused after a second or so, and no longer at its first byte, even if it sent `Expect: 100-continue`. For 405 MB of rows, the Kafka producers sent 569 MB where they had sent 481, and the Flight streams 1,509 MB where they had sent 2,887.
 
