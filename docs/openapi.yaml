@@ -48,6 +48,7 @@ paths:
                   inferred_columns: { type: boolean, description: Whether an import chose the types from a sample }
                   inferred_ids: { type: array, items: { type: integer }, description: 'If it did so only for the columns that it added, their field IDs' }
                   untyped_columns: { type: array, items: { type: integer }, description: The field IDs of columns that are strings only because an import found them empty }
+                  empty_fields: { type: string, description: "The property `firth.empty-fields`, which places the cells of files without a header" }
                   knows_former: { type: boolean, description: "True if the `former` table was dropped, and false if a restore has removed it" }
                   former_dropped_ms_ago: { type: integer, description: "How long ago the `former` table was dropped, if it was" }
                   schema_id: { type: integer }

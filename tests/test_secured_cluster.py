@@ -377,7 +377,6 @@ def test_a_token_for_imports_loads_the_first_values_of_an_empty_field(
         secured.cluster.firth("import", "nightly.faults", str(tmp_path), "--new-files", *access)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot see the empty fields")
 def test_a_token_for_writes_sends_rows_that_end_in_a_delimiter(
     secured: Secured, tmp_path: Path
 ) -> None:
@@ -389,7 +388,6 @@ def test_a_token_for_writes_sends_rows_that_end_in_a_delimiter(
     secured.cluster.firth(*write, *access, secured.token("write"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot see the empty fields")
 def test_a_token_for_writes_keeps_the_order_of_cells_after_an_engine_has_added_a_column(
     secured: Secured, tmp_path: Path
 ) -> None:

@@ -16,9 +16,10 @@ While a column is out of place, the property keeps all its entries. Otherwise a 
 
 **Two more in the same record.** It named fields as they were first spelled, so a rename of the column before an empty field stopped files without a header. Names now go through the table's former names. And of `"pose": {"x": null, "y": null}` it kept only `pose`, so `y` was refused if `x` got values first. It now lists the members too.
 
+**A token that only writes** cannot load the property. So it was refused a row that ends in a delimiter, and its cells swapped columns once an engine had added one out of place. The description that every writer gets now has the property, and `firth write` goes by that alone. That also means that it reads the columns and the empty fields at one moment.
+
 ## Not fixed
 
-- **A token without `admin`** stops at an empty field's first text, which used to go into a string column. Nothing but a change of the schema can store it, and to allow that to the scope `import` is a decision about security. The error names the command that adds the column.
-- **A token that only writes** cannot load the property. So it is refused a row without a header that ends in a delimiter, and it is not stopped by a column that an engine has added out of place.
+**A token without `admin`** stops at an empty field's first text, which used to go into a string column. Nothing but a change of the schema can store it, and to allow that to the scope `import` is a decision about security. The error names the command that adds the column.
 
-**Tests:** in `test_import_inference.py`, `test_an_empty_field_keeps_its_place_when_the_table_is_altered` and the two after it. The last two of `test_secured_cluster.py` are expected to fail.
+**Tests:** in `test_import_inference.py`, `test_an_empty_field_keeps_its_place_when_the_table_is_altered` and the two after it. In `test_secured_cluster.py`, the two for a token for writes, which failed before, and the one before them, which is expected to fail.

@@ -10,6 +10,9 @@ import dev.firth.importworker.text.ReadOptions;
 import dev.firth.rowformat.Field;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Json;
+import dev.firth.tables.ImportTables;
+import dev.firth.wire.ErrorCode;
+import dev.firth.wire.FirthException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  *     for one within a column
  */
 public record EmptyFields(Map<String, @Nullable String> after) {
-  static final String PROPERTY = "firth.empty-fields";
+  static final String PROPERTY = ImportTables.EMPTY_FIELDS_PROPERTY;
 
   static EmptyFields parse(String property) {
     Map<String, @Nullable String> after = new LinkedHashMap<>();
@@ -156,6 +159,17 @@ public record EmptyFields(Map<String, @Nullable String> after) {
           }
         });
     return order;
+  }
+
+  /** As {@link #tell}, for all that a table lists. It refuses an order that is in doubt. */
+  ReadOptions tellListed(ReadOptions options, String tableName, Schema table) {
+    if (options.noHeader() && misplaced(table).orElse(null) instanceof String column) {
+      throw new FirthException(
+          ErrorCode.CONFLICT,
+          "Column '%s' is not where the earlier files of table %s had that field, so the cells of files without a header could be in either order. Give the files a header, or move the column there with an engine. If the cells are in the table's order, run 'firth table alter' with --unset %s"
+              .formatted(column, tableName, PROPERTY));
+    }
+    return without(table).tell(options, table);
   }
 
   /** Tells readers of files without a header which cells these fields take. */

@@ -66,15 +66,8 @@ record ExistingTable(String name, JsonNode metadata) {
 
   /** Adds what readers must know of the table beyond its columns. */
   ReadOptions tell(ReadOptions options) {
-    if (options.noHeader()
-        && listedFields().misplaced(schema()).orElse(null) instanceof String column) {
-      throw new FirthException(
-          ErrorCode.CONFLICT,
-          "Column '%s' is not where the earlier files of table %s had that field, so the cells of files without a header could be in either order. Give the files a header, or move the column there with an engine. If the cells are in the table's order, run 'firth table alter' with --unset %s"
-              .formatted(column, name, EmptyFields.PROPERTY));
-    }
-    return emptyFields()
-        .tell(options, schema())
+    return listedFields()
+        .tellListed(options, name, schema())
         .withFormerNames(row())
         .underNanosProperty(property(WriteRules.NANOS));
   }

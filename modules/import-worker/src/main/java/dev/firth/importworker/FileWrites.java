@@ -18,6 +18,7 @@ import dev.firth.importworker.input.ObjectStores;
 import dev.firth.importworker.input.RowFeed;
 import dev.firth.importworker.text.ReadOptions;
 import dev.firth.importworker.text.TextPipe;
+import dev.firth.rowformat.Field;
 import dev.firth.rows.BucketRows;
 import dev.firth.rows.ByName;
 import dev.firth.rows.Conversion;
@@ -299,14 +300,19 @@ public final class FileWrites {
 
   private ReadOptions forTable(ReadOptions given) {
     JsonNode described = layout.description();
+    Field row = new TextRows(schema).row();
+    JsonNode emptyFields = described.path("empty_fields");
+    // A node that does not say, as one of 0.6.0, leaves every further cell in doubt.
     ReadOptions placed =
-        !given.noHeader()
-            ? given
-            : loadTable()
-                .map(loaded -> loaded.tell(given))
-                .orElseGet(() -> given.with("empty_cells", Map.of(-1, "")));
+        given.noHeader() && emptyFields.isMissingNode()
+            ? given.with("empty_cells", Map.of(-1, ""))
+            : EmptyFields.parse(emptyFields.asText(), row)
+                .tellListed(
+                    given,
+                    layout.table().name().toString(),
+                    SchemaParser.fromJson(described.path("schema")));
     return placed
-        .withFormerNames(new TextRows(schema).row())
+        .withFormerNames(row)
         .with("inferred", described.path("inferred_columns").asBoolean())
         .with("inferred_ids", described.get("inferred_ids"))
         .underNanosProperty(described.path("rules").path(WriteRules.NANOS).asText());

@@ -39,6 +39,9 @@ public interface ImportTables {
    */
   String INFERRED_PROPERTY = "firth.inferred-columns";
 
+  /** Lists the fields that inputs have had, but never with a value. */
+  String EMPTY_FIELDS_PROPERTY = "firth.empty-fields";
+
   /** Lists the field IDs of the columns that release 0.6.0 made strings because they were empty. */
   String UNTYPED_PROPERTY = "firth.untyped-columns";
 

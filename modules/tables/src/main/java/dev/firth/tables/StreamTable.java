@@ -18,6 +18,7 @@ import java.util.List;
  * @param dropping whether that doubling ends in a drop
  * @param inferredColumns the property that says which types an import chose from a sample
  * @param untypedColumns the field IDs of those that are strings only because they were empty
+ * @param emptyFields the property that lists the fields which imports have seen only empty
  * @param minOwners the fewest nodes that it is to be spread over, if there are so many
  * @param starts for each bucket, the offset at which it began. Empty while all began at 0.
  */
@@ -31,6 +32,7 @@ public record StreamTable(
     boolean dropping,
     String inferredColumns,
     List<Integer> untypedColumns,
+    String emptyFields,
     int minOwners,
     List<Long> starts) {
   /** A table with fewer buckets is taken to be quiet, and starts on one node. */
@@ -47,6 +49,7 @@ public record StreamTable(
         false,
         "",
         List.of(),
+        "",
         1,
         List.of());
   }
@@ -63,6 +66,7 @@ public record StreamTable(
         progress.dropping(),
         table.properties().getOrDefault(ImportTables.INFERRED_PROPERTY, ""),
         ImportTables.untypedColumns(table.properties()),
+        table.properties().getOrDefault(ImportTables.EMPTY_FIELDS_PROPERTY, ""),
         StreamRules.minOwners(table.properties()),
         progress.starts().isEmpty() && progress.origin() > 0
             ? Collections.nCopies(progress.buckets(), progress.origin())
@@ -101,6 +105,13 @@ public record StreamTable(
         && layout.buckets() == other.layout.buckets();
   }
 
+  /** Whether imports have noted the same of both. That can change without a new revision. */
+  public boolean hasImportNotesOf(StreamTable other) {
+    return inferredColumns.equals(other.inferredColumns)
+        && untypedColumns.equals(other.untypedColumns)
+        && emptyFields.equals(other.emptyFields);
+  }
+
   public StreamTable withStarts(List<Long> others) {
     return with(layout, others);
   }
@@ -120,6 +131,7 @@ public record StreamTable(
         dropping,
         inferredColumns,
         untypedColumns,
+        emptyFields,
         minOwners,
         itsStarts);
   }

@@ -39,6 +39,7 @@ class ParentsTest {
             false,
             "",
             List.of(),
+            "",
             1,
             List.of(0L, 10L, 20L, 10L)));
   }

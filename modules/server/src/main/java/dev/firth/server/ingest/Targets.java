@@ -122,9 +122,7 @@ public final class Targets {
         latest(table.ref()) instanceof Target old
                 && old.revision() >= layout.revision()
                 && old.table().layout().buckets() >= layout.buckets()
-                && ((old.table().inferredColumns().equals(table.inferredColumns())
-                        && old.table().untypedColumns().equals(table.untypedColumns()))
-                    || !old.table().hasLayoutOf(table))
+                && (old.table().hasImportNotesOf(table) || !old.table().hasLayoutOf(table))
             ? old
             : new Target(table, RowSchema.of(layout, layout.schemaId()));
     if (writes.holdsSchemas(table.ref())) {
