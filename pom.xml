@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.firth</groupId>
   <artifactId>firth</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>A write tier for Apache Iceberg tables on an object store.</description>
   <licenses>

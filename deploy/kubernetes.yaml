@@ -82,7 +82,7 @@ spec:
       securityContext: { runAsNonRoot: true, fsGroup: 10001 }
       containers:
         - name: firth
-          image: firth:0.6.0
+          image: firth:0.7.0
           env:
             - name: FIRTH_NAME
               valueFrom: { fieldRef: { fieldPath: metadata.name } }

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Firth
-  version: 0.6.0
+  version: 0.7.0
   description: Any node serves every call. The Iceberg REST catalog, at /iceberg, has its own specification.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:

@@ -238,6 +238,8 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [Consumers skipped records that were within their retention](root-took-young-thinned-rows.md)
 - [A view gave a struct's members under each other's names](view-swapped-struct-members.md)
 - [Overwrites still removed unread rows: their own application's, after an EXPLAIN, and in Trino's queue](overwrites-removed-their-own-applications-rows.md)
+- [The Spark example ignored a cluster's own authority](spark-example-ignored-the-authority.md)
+- [A view refused a replacement whose schema it already had](view-refused-a-schema-that-it-had.md)
 
 ## Compaction, garbage and erasure
 

@@ -24,6 +24,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [Measuring the flow controller against the release](measuring-flow-control.md)
 - [Which endpoints have had their largest input](largest-inputs.md)
 - [Tables at the limits, on small nodes](tables-at-the-limits.md)
+- [Slow nodes and thin links, in the simulation](slow-nodes-in-the-simulation.md)
 
 ## Placement and scale
 

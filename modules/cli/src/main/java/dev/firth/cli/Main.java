@@ -23,7 +23,7 @@ import picocli.CommandLine.ScopeType;
 /** The {@code firth} command. */
 @Command(
     name = "firth",
-    version = "firth 0.6.0",
+    version = "firth 0.7.0",
     description = "Streams and bulk imports into Apache Iceberg tables on an object store.",
     mixinStandardHelpOptions = true,
     sortOptions = false,
