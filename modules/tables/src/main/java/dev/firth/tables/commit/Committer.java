@@ -135,6 +135,11 @@ final class Committer {
     return !busy || loop.nowMs() - busySinceMs < lastVersionMs;
   }
 
+  /** The greatest long if it is not busy. */
+  long busySinceMs() {
+    return busy ? busySinceMs : Long.MAX_VALUE;
+  }
+
   boolean busy() {
     return busy;
   }

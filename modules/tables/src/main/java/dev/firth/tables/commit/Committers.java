@@ -58,6 +58,9 @@ final class Committers {
   private List<Long> stalledAt = List.of();
   private long stalledSinceMs;
 
+  /** When the swap began that this node had under way as rows were last committed. */
+  private long overtakenSwapMs = Long.MAX_VALUE;
+
   /** Whether the last offer of flushes ended without a commit, so that they will come again. */
   private boolean givenBack;
 
@@ -157,16 +160,20 @@ final class Committers {
    * For how long this node has had flushes on offer while no rows were committed. Later flushes go
    * wherever the oldest goes. Time in which this node cannot reach the store does not count, as the
    * committer probably cannot either.
+   *
+   * <p>If this node comes first, a version that has overtaken its own swap earns it no new time.
    */
-  long stalledMs() {
+  long stalledMs(Peer first) {
     List<Long> offsets = head().visible().map(it -> it.progress().offsets()).orElse(List.of());
     if (!offsets.equals(stalledAt) || !owners.reachesStore()) {
       turnedTo.clear();
       obstacles.clear();
       stalledAt = offsets;
       stalledSinceMs = loop.nowMs();
+      overtakenSwapMs = owners.reachesStore() ? local.busySinceMs() : Long.MAX_VALUE;
     }
-    return loop.nowMs() - stalledSinceMs;
+    boolean stuck = first.equals(owners.self()) && local.busySinceMs() == overtakenSwapMs;
+    return loop.nowMs() - (stuck ? Math.min(overtakenSwapMs, stalledSinceMs) : stalledSinceMs);
   }
 
   void noteReason(Peer node) {
