@@ -9,6 +9,7 @@ import itertools
 import json
 import logging
 import random
+import re
 import socket
 import struct
 import threading
@@ -39,10 +40,12 @@ LARGEST_PAGE = f"max_bytes={8 << 20}&wait_ms=500"
 OK = "ok"
 # The node closes a connection that holds memory and does not keep up, or whose body it refuses.
 CLOSED = "closed"
+# A commit gets 500 in place of 429, since it may be the repeat of one that was made.
+COMMIT_SHED = "500, for want of memory"
 
 
 class RefusedError(Exception):
-    """Its text is the status of an HTTP answer."""
+    """Its text is the status of an HTTP answer, or `COMMIT_SHED`."""
 
 
 def token(tables: Sequence[str] = ("*",)) -> str:
@@ -228,7 +231,9 @@ class Flood:
             return content
         error = json.loads(content)["error"]
         logging.info("%s %s: %.300s", method, path, error["message"])
-        raise RefusedError(answer.status)
+        shed = re.fullmatch("The node (has no|is short of) memory.*; try again", error["message"])
+        unknown = answer.status == 500 and error.get("type") == "CommitStateUnknownException"
+        raise RefusedError(COMMIT_SHED if shed and unknown else answer.status)
 
     def _post_rows(self, form: str, compression: str, number: int, rows: Rows) -> str:
         content_type, encode = FORMATS[form]

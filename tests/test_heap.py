@@ -10,7 +10,7 @@ import pytest
 
 import firth
 from dev_cluster import FIRTH, clean_environment, dev_cluster, eventually
-from flood import CLOSED, OK, flooded_node
+from flood import CLOSED, COMMIT_SHED, OK, flooded_node
 
 
 @pytest.mark.parametrize("memory", ["768m", "1200m", "2g", "3999M", "4g", "16g"])
@@ -67,7 +67,7 @@ def test_a_node_of_1200m_outlives_the_largest_requests_of_every_kind_at_once(
 
         flood.run([[name] for name in LARGEST_WRITES * 2 + others], seconds=0)
 
-        retry = {"429", "503", "overloaded", "unavailable", "_MSG_TIMED_OUT", CLOSED}
+        retry = {"429", "503", "overloaded", "unavailable", "_MSG_TIMED_OUT", CLOSED, COMMIT_SHED}
         final = dict.fromkeys(flood.named("bomb"), "413") | dict.fromkeys(flood.named("bad"), "400")
         for name, outcomes in flood.outcomes.items():
             assert set(outcomes) - retry <= {final.get(name, OK)}, name

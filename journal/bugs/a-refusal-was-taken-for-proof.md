@@ -36,3 +36,5 @@ Whatever fails after the commit is made is 500, with or without a key. A copy th
 **Cost.** A commit with an expired token leaves its files as orphans, and fails only after the library's retries, about 30 s. A keyed commit that gets 404 costs a swap. A repeated drop without a purge or a key gets 404 once the name has a new table.
 
 **Tests.** `LostAnswersTest` loses the answer of eight kinds of commit by Iceberg's own client, with seven events before the repeat, and races drops with renames. `SecurityTest.theRepeatOfACommitIsNotCalledRefusedOnceItsTokenHasLapsed` has real expiry and revocation. `IdempotencyKeyTest.aCopyThatWasGivenUpDoesNotStopTheNext` has the doubling's cause. `onceARepeatIsRefusedTheFirstCopyIsNeverMade` used a hang-up to get its refusal, and now uses a requirement that later holds.
+
+**A test that this broke now and then.** The flood of `test_heap.py` allows refusals that mean "try again", and a commit that is shed for memory now gets 500. The test takes a 500 only from a commit whose error names the lack of memory.
