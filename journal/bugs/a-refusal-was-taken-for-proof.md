@@ -37,4 +37,4 @@ Whatever fails after the commit is made is 500, with or without a key. A copy th
 
 **Tests.** `LostAnswersTest` loses the answer of eight kinds of commit by Iceberg's own client, with seven events before the repeat, and races drops with renames. `SecurityTest.theRepeatOfACommitIsNotCalledRefusedOnceItsTokenHasLapsed` has real expiry and revocation. `IdempotencyKeyTest.aCopyThatWasGivenUpDoesNotStopTheNext` has the doubling's cause. `onceARepeatIsRefusedTheFirstCopyIsNeverMade` used a hang-up to get its refusal, and now uses a requirement that later holds.
 
-**A test that this broke now and then.** The flood of `test_heap.py` allows refusals that mean "try again", and a commit that is shed for memory now gets 500. The test takes a 500 only from a commit whose error names the lack of memory.
+**A test that this broke now and then.** The flood of `test_heap.py` allows refusals that mean "try again", and a commit that is shed for memory now gets 500. The test takes a 500 only from a commit whose error names the lack of memory. A second reader found that as strict, and somewhat stricter: a commit that gets "cannot reach the store" now fails it.

@@ -16,7 +16,7 @@ While a column is out of place, the property keeps all its entries. Otherwise a 
 
 **Two more in the same record.** It named fields as they were first spelled, so a rename of the column before an empty field stopped files without a header. Names now go through the table's former names. And of `"pose": {"x": null, "y": null}` it kept only `pose`, so `y` was refused if `x` got values first. It now lists the members too.
 
-**A token that only writes** cannot load the property. So it was refused a row that ends in a delimiter, and its cells swapped columns once an engine had added one out of place. The description that every writer gets now has the property, and `firth write` goes by that alone. That also means that it reads the columns and the empty fields at one moment.
+**A token that only writes** cannot load the property. So it was refused a row that ends in a delimiter, and its cells swapped columns once an engine had added one out of place. The description that every writer gets now has the property, so `firth write` reads the columns and the empty fields at one moment. The first version went by that alone, and a review showed that a node of 0.6.0 would then have brought the swap back for every token. With such a node it still asks the catalog.
 
 ## Not fixed
 

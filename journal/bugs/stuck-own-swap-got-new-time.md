@@ -11,6 +11,8 @@
 | Always count from the start of the node's own swap | Not built. After an outage of the store, or behind a long swap for upkeep, every sole owner would call on rivals at once. |
 | **Count from there only if rows were committed while that swap was under way** | The seed's slowest row took 4.1 s. |
 
+**A wrong first try** marked whichever swap was under way when a delivery noticed new rows. A review showed that it may notice late, and so mark a long swap for upkeep that had begun after them. A swap now notes the offsets that it began with.
+
 **Cost.** While that swap lasts, later flushes go to two or three committers at once, which may lose swaps.
 
 **Test:** `StuckOwnSwapStoriesTest`. Without the fix, one of its three seeds takes 8.2 s and fails.

@@ -302,10 +302,12 @@ public final class FileWrites {
     JsonNode described = layout.description();
     Field row = new TextRows(schema).row();
     JsonNode emptyFields = described.path("empty_fields");
-    // A node that does not say, as one of 0.6.0, leaves every further cell in doubt.
+    // During an upgrade a node may not say. Without the catalog, any further cell is then in doubt.
     ReadOptions placed =
         given.noHeader() && emptyFields.isMissingNode()
-            ? given.with("empty_cells", Map.of(-1, ""))
+            ? loadTable()
+                .map(loaded -> loaded.tell(given))
+                .orElseGet(() -> given.with("empty_cells", Map.of(-1, "")))
             : EmptyFields.parse(emptyFields.asText(), row)
                 .tellListed(
                     given,

@@ -60,6 +60,7 @@ final class Committer {
   private boolean busy;
 
   private long busySinceMs;
+  private List<Long> offsetsBeforeSwap = List.of();
   private long lastVersionMs;
 
   /** The counter of the latest head that any sender has known of. */
@@ -135,9 +136,10 @@ final class Committer {
     return !busy || loop.nowMs() - busySinceMs < lastVersionMs;
   }
 
-  /** The greatest long if it is not busy. */
-  long busySinceMs() {
-    return busy ? busySinceMs : Long.MAX_VALUE;
+  /** How long the swap under way has taken, if rows have been committed since it began. */
+  long overtakenSwapMs() {
+    boolean overtaken = busy && !offsetsBeforeSwap.equals(Committers.offsetsIn(latest.get()));
+    return overtaken ? loop.nowMs() - busySinceMs : 0;
   }
 
   boolean busy() {
@@ -200,10 +202,15 @@ final class Committer {
     }
   }
 
-  private void read() {
-    long offered = offeredCounter;
+  private void becomeBusy() {
     busy = true;
     busySinceMs = loop.nowMs();
+    offsetsBeforeSwap = Committers.offsetsIn(latest.get());
+  }
+
+  private void read() {
+    long offered = offeredCounter;
+    becomeBusy();
     Futures.on(
         Futures.done().thenCompose(_ -> context.heads().read(name)),
         stored -> {
@@ -268,8 +275,7 @@ final class Committer {
   }
 
   private void run(List<Waiting> batch, @Nullable Cut cut, Head head, boolean ofOutside) {
-    busy = true;
-    busySinceMs = loop.nowMs();
+    becomeBusy();
     outsideWentLast = ofOutside;
     List<Change> changes = batch.stream().map(Waiting::change).toList();
     Futures.on(

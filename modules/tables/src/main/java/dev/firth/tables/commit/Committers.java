@@ -58,9 +58,6 @@ final class Committers {
   private List<Long> stalledAt = List.of();
   private long stalledSinceMs;
 
-  /** When the swap began that this node had under way as rows were last committed. */
-  private long overtakenSwapMs = Long.MAX_VALUE;
-
   /** Whether the last offer of flushes ended without a commit, so that they will come again. */
   private boolean givenBack;
 
@@ -164,16 +161,19 @@ final class Committers {
    * <p>If this node comes first, a version that has overtaken its own swap earns it no new time.
    */
   long stalledMs(Peer first) {
-    List<Long> offsets = head().visible().map(it -> it.progress().offsets()).orElse(List.of());
+    List<Long> offsets = offsetsIn(head());
     if (!offsets.equals(stalledAt) || !owners.reachesStore()) {
       turnedTo.clear();
       obstacles.clear();
       stalledAt = offsets;
       stalledSinceMs = loop.nowMs();
-      overtakenSwapMs = owners.reachesStore() ? local.busySinceMs() : Long.MAX_VALUE;
     }
-    boolean stuck = first.equals(owners.self()) && local.busySinceMs() == overtakenSwapMs;
-    return loop.nowMs() - (stuck ? Math.min(overtakenSwapMs, stalledSinceMs) : stalledSinceMs);
+    long stalledMs = loop.nowMs() - stalledSinceMs;
+    return first.equals(owners.self()) ? Math.max(stalledMs, local.overtakenSwapMs()) : stalledMs;
+  }
+
+  static List<Long> offsetsIn(Head head) {
+    return head.visible().map(it -> it.progress().offsets()).orElse(List.of());
   }
 
   void noteReason(Peer node) {
