@@ -18,6 +18,6 @@ Refusing such bodies was simpler, but would cost the good lines around the torn 
 
 **Cost.** In a body of no stated form, a true row that follows damage and is indented further than the rest is bad.
 
-**What cannot be told.** A part that is not indented, or that is the first thing left of its value, looks just like a row.
+**What cannot be told.** A part that is not indented, or that is the first thing left of its value, looks just like a row. `norDoesOneThatIsNotIndented` is expected to fail.
 
 **Tests.** In `ConversionTest`: `anIndentedObjectThatHasLostEitherEndGivesNoGoodRow`, `thePartsOfATornValueAreNoRows` and `anArrayIsOneWhateverItsFirstItemAndItsBytes`.

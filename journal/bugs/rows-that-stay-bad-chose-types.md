@@ -10,4 +10,6 @@ That earlier fix had just this flaw for a row without its key or a required valu
 
 **Left as it is.** A whole number of over 38 digits makes the column a decimal and the fractions bad. Ignoring it would make a `double`, which would round it in silence.
 
+**Open.** Only the catalog knows that it refuses the dotted name of a dropped column's member, so a row with one can still choose another field's type. `AddedColumnsTest.aRowWithSuchANameChoosesNoOtherFieldsType` is expected to fail.
+
 **Tests.** `NewColumnsTest.aRowThatNoColumnsCanMendChoosesLast` and `ConversionTest.aRefusalNamesWhatANewColumnWouldNotMend`.

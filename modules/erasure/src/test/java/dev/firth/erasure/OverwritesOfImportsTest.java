@@ -119,6 +119,17 @@ class OverwritesOfImportsTest {
 
   @Test
   @ExpectedToFail(
+      value = "A query's ID has only the second in which it came",
+      withExceptions = AssertionError.class)
+  void aReplacementRightAfterAnotherEnginesCommitIsMade() {
+    node.loop.advance(1_000 - node.loop.wallMs() % 1_000 + 100);
+    load(2);
+
+    assertThat(catchThrowable(() -> replaceInTrino(node.loop.wallMs() + 1, () -> {}))).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "A commit that was long on its way hides that much of its clock's error",
       withExceptions = AssertionError.class)
   void norIfItsCommitIsAlsoDelayed() {

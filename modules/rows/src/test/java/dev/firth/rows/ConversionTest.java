@@ -494,6 +494,16 @@ class ConversionTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Without its indent, such a part looks just like a row",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatIsNotIndented() {
+    String torn = "{'key':'a','seq':1}\n{'key':'b','stops':[\n{'key':'part','seq':2}\n";
+
+    assertThat(keysOfGoodRows(bytes(torn))).doesNotContain("part");
+  }
+
+  @Test
   void aRefusalNamesWhatANewColumnWouldNotMend() {
     assertThatThrownBy(() -> read(ADDING, "{'seq':1,'lidar':2}"))
         .hasMessageContaining("column 'key'");

@@ -78,6 +78,24 @@ class AddedColumnsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Types are chosen before the catalog has said which names it refuses",
+      withExceptions = AssertionError.class)
+  void aRowWithSuchANameChoosesNoOtherFieldsType() throws Exception {
+    try (TestCluster cluster = new TestCluster(1, null);
+        FirthClient client = cluster.client(0, null)) {
+      client.catalog().createTable("a.t", "robot string, l list<struct<y long>>", "robot", 1);
+      cluster.set("a", "t", Map.of("firth.unknown-fields", "add", "firth.bad-rows", "rescue"));
+      cluster.changeSchema("a", "t", schema -> schema.withArrayProperty("fields").remove(1));
+      String body = "{'robot':'r','lidar':true,'l.element.y':1}\n{'robot':'r','lidar':[1.5]}\n";
+
+      var answer = cluster.write(0, "a.t", "r:1", body.replace('\'', '"')).json();
+
+      assertThat(answer.path("bad_rows").findValuesAsText("column")).containsExactly("l.element.y");
+    }
+  }
+
+  @Test
   void theCatalogRefusesNamesThatDifferOnlyInCase() throws Exception {
     try (TestCluster cluster = new TestCluster(1, null);
         FirthClient client = cluster.client(0, null)) {
