@@ -53,6 +53,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [Other protobuf rows pass for a duplicate](duplicate-by-the-old-reading.md)
 - [Past the memory for IDs, a stream's new writes read the store one by one](new-ids-read-one-by-one.md)
 - [A true retry of a protobuf message was refused after the upgrade](protobuf-retry-refused-after-upgrade.md)
+- [A bucket that waited to be owned lost its merged write IDs](opening-bucket-lost-its-merged-ids.md)
 
 ## Failure detection and takeover
 
@@ -144,6 +145,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [Versions held a write without an earlier one, as dates were worked out after the fact](dates-worked-out-after-the-fact.md)
 - [Two owners' large flushes never met, and their table stopped for good](large-flushes-never-met.md)
 - [Before an upgrade was finished, one very large offer stopped its table](large-flush-waited-for-the-level.md)
+- [A sole owner waited for its own stuck swap again after each version](stuck-own-swap-got-new-time.md)
 
 ## Changing and dropping tables
 

@@ -83,7 +83,8 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<BucketIds> open(TableRef table, int bucket, IdSnapshot snapshot) {
+  public CompletableFuture<BucketIds> open(
+      TableRef table, int bucket, IdSnapshot snapshot, CompletableFuture<Void> allowed) {
     return Futures.map(snapshot.runs(), this::readDirectory)
         .thenCompose(
             runs -> {
@@ -91,6 +92,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
               HeldDigests digests = new HeldDigests(digestReader, damage, snapshot.digests());
               HeldIds ids = new HeldIds(loop, reader, memory, snapshot, runs, digests);
               return Futures.each(runs, run -> Futures.each(run.blocks(), b -> readFilter(run, b)))
+                  .thenCompose(_ -> allowed)
                   .whenComplete(
                       (_, error) -> {
                         if (error == null) {

@@ -1,5 +1,6 @@
 package dev.firth.ids;
 
+import dev.firth.runtime.Futures;
 import dev.firth.wire.TableRef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -7,7 +8,16 @@ import java.util.concurrent.CompletableFuture;
 /** The write IDs of the buckets that one node holds, in one memory budget. Used on the loop. */
 public interface WriteIds {
   /** Opens a bucket's IDs, in at most two trips to the store however many there are. */
-  CompletableFuture<BucketIds> open(TableRef table, int bucket, IdSnapshot snapshot);
+  default CompletableFuture<BucketIds> open(TableRef table, int bucket, IdSnapshot snapshot) {
+    return open(table, bucket, snapshot, Futures.done());
+  }
+
+  /**
+   * As the other, but the bucket is open only once {@code allowed} has succeeded. Until then its
+   * runs are not merged, since no checkpoint would name the result, and it would be collected.
+   */
+  CompletableFuture<BucketIds> open(
+      TableRef table, int bucket, IdSnapshot snapshot, CompletableFuture<Void> allowed);
 
   /**
    * Stores every ID that these buckets held at the moment of the call, and answers with their

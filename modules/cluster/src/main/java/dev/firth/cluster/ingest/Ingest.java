@@ -105,18 +105,7 @@ public final class Ingest {
     if (!mayAdopt(known, number, epoch)) {
       return Futures.done();
     }
-    CompletableFuture<Void> checked = check.get();
-    return ids.open(known.ref(), number, snapshot)
-        .thenCompose(
-            opened ->
-                checked
-                    .whenComplete(
-                        (_, error) -> {
-                          if (error != null) {
-                            opened.close();
-                          }
-                        })
-                    .thenApply(_ -> opened))
+    return ids.open(known.ref(), number, snapshot, check.get())
         .thenAccept(
             opened -> {
               if (mayAdopt(known, number, epoch)) {
