@@ -21,6 +21,6 @@ A table whose rows are over 10 s old now says why, every 30 s in each owner's lo
 
 **Cost.** None in calm times. A committer holds all owners' offers until their version is made, as it did for small ones. Offers of over 8 MiB get no copies, so if their committer and then their sender fail, they wait for a second takeover.
 
-**Afterwards,** the backfill's 2,184 writes all became visible, and the write of 18 MB did after 6 s.
+**Afterwards,** the backfill's 2,184 writes all became visible, and the write of 18 MB did after 6 s. When fifteen light tables were gathered on single nodes, the slowest row took 3.2 s in three runs. A fourth run, on a machine with twice as much work as cores, took 15.6 s, and was slow in every table.
 
 **Tests:** `OneCommitterTest`, all of whose cases failed before.
