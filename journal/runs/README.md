@@ -128,6 +128,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [`fleet` with cells and a bounded log](fleet-with-cells-and-a-bounded-log.md): in turn with 0.5.0, and no faster.
 - [What the fixes of 0.7.0 cost `fleet`](what-the-fixes-of-0.7-cost.md)
 - [Upgrades with the real 0.6.0](upgrade-from-0.6.0.md)
+- [10,000 fresh seeds before 0.7.0](fresh-seeds-before-0.7.md)
 
 ## Tests and benchmarks
 
