@@ -60,6 +60,30 @@ class RefusedPutsStoriesTest {
     assertThat(story.owner(0)).isNotSameAs(owner);
   }
 
+  @Stories
+  void anOwnerWhosePutsHangGivesWayInTimeThoughItsFirstWitnessWasSlow(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.writeFor(stream, 3_000);
+    story.keepTime();
+    Host owner = story.owner(0);
+    boolean[] witnessed = {false};
+    story.faults.hold(Story.at(owner, Step.DATA), FOREVER);
+    story.faults.delay(
+        request -> {
+          boolean first = !witnessed[0] && Step.of(request) == Step.DATA && request.from() != owner;
+          witnessed[0] |= first;
+          return first;
+        },
+        1_000,
+        1_000,
+        FOREVER);
+
+    story.writeFor(stream, 15_000);
+
+    assertThat(story.owner(0)).isNotSameAs(owner);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {0, 1, 2, 3, 4, 5})
   void noNodeGivesWayWhenOnlyATablesHeadCannotBeWritten(long seed) {

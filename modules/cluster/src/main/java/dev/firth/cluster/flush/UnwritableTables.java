@@ -196,7 +196,7 @@ public final class UnwritableTables {
     recheck(prefix, table);
   }
 
-  /** A trial that hangs does not hold up the next, and counts whenever it lands. */
+  /** A trial that hangs holds up neither the next nor the witness, and counts whenever it lands. */
   private void recheck(String prefix, Unwritable table) {
     if (context.loop().nowMs() - table.askedMs > FORGET_MS) {
       remove(prefix, table);
@@ -207,10 +207,9 @@ public final class UnwritableTables {
                   landed -> {
                     if (landed && remove(prefix, table)) {
                       LOG.warn("The store takes files under {} again", table.folder);
-                    } else if (!landed) {
-                      askAgain(prefix, table);
                     }
                   });
+      askAgain(prefix, table);
       context.life().after(RETRY_MS, () -> recheck(prefix, table));
     }
   }
