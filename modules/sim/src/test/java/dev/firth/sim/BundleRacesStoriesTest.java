@@ -105,6 +105,31 @@ final class BundleRacesStoriesTest {
     story.end();
   }
 
+  /** Only the home knows a repeat, so the other owner reserves room for it, and is told not to. */
+  @Stories
+  void aLateCopyOfACancelledProposalHoldsNoWriteUp(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    stage.coordinateAt(stage.second);
+    Write repeated = stage.send("repeated", stage.second, stage.committer)[0];
+    story.until(repeated::visible);
+    // While this bundle is undecided, the coordinator's record shows no later one to be over.
+    story.faults.hold(Story.at(stage.third, Step.SEGMENT), 4_000);
+    stage.send("undecided", stage.second, stage.third);
+    story.rig.network().setRepeats(1);
+    for (int i = 0; i < 10; i++) {
+      stage.streamTo(stage.second).repeat(repeated, _ -> {});
+      story.world.run(100);
+    }
+    story.rig.network().setRepeats(0);
+
+    TimedWriters writers = new TimedWriters(story, List.of(stage.anotherClient(stage.committer)));
+    story.world.run(4_000);
+
+    assertThat(writers.stop().longestWaitMs).isLessThan(1_000);
+    story.end();
+  }
+
   /** A sealed coordinator may run on, and would commit a bundle whose parts were all logged. */
   @Stories
   void aPartThatArrivesAfterTheFenceIsNotLogged(long seed) {
