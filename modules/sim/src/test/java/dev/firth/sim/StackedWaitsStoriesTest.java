@@ -45,6 +45,65 @@ final class StackedWaitsStoriesTest {
   }
 
   @Stories
+  void writesThatWaitedForATakeoverAreAnsweredBeforeADoublingBegins(long seed) {
+    Story story = new Story(seed, 16);
+    List<Stream> streams = IntStream.range(0, 16).mapToObj(story::stream).toList();
+    streams.forEach(story::write);
+    Host paused = story.owner(0);
+    Admin admin = new Admin(story.rig.clients());
+    admin.doubleBuckets(TABLE);
+    // Every owner has answered by then, and the doubling is about to begin.
+    story.world.run(2_900);
+    story.faults.pause(paused, Story.FOREVER);
+    Write waiting = story.send(streams.getFirst());
+
+    story.until(() -> story.head().table().progress().doubling());
+
+    assertThat(waiting.acknowledged()).isTrue();
+    story.until(admin::idle);
+    story.end();
+  }
+
+  @Stories
+  void aDoublingDoesNotWaitForAnEngineToRetryItsCommit(long seed) {
+    Story story = new Story(seed, 1);
+    story.rig.store().setLatency(50, 70);
+    Stream stream = story.stream(0);
+    story.until(story.write(stream)::visible);
+    commitStaleChanges(story, story.world.nowMs() + 10_000);
+    new Admin(story.rig.clients()).doubleBuckets(TABLE);
+    // A doubling begins after some 4 s, by when this write's flush is on offer.
+    story.world.run(2_200);
+    Write held = story.write(stream);
+    story.until(() -> story.head().table().progress().doubling());
+    assertThat(held.visible()).isFalse();
+
+    long closedMs = story.world.nowMs();
+    story.untilMarked(DOUBLED);
+
+    assertThat(story.world.nowMs() - closedMs).isLessThan(1_500);
+    story.end();
+  }
+
+  /** After each such commit, the committer holds flushes back so that its retry can succeed. */
+  private static void commitStaleChanges(Story story, long untilMs) {
+    String stale =
+        """
+        {"requirements": [{"type": "assert-current-schema-id", "current-schema-id": 99}],
+         "updates": [{"action": "set-properties", "updates": {"note": "stale"}}]}""";
+    for (long ms = 0; story.world.nowMs() + ms < untilMs; ms += 40) {
+      story.world.after(
+          ms,
+          () ->
+              story
+                  .rig
+                  .clients()
+                  .api()
+                  .catalog("POST", "namespaces/fleet/tables/frames", stale, _ -> {}));
+    }
+  }
+
+  @Stories
   void aBucketThatWasGivenToASilentNodeMovesOnWithoutBeingSoughtAgain(long seed) {
     Story story = new Story(seed, 16);
     story.stopReaders();

@@ -6,7 +6,7 @@ import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.Writes;
-import dev.firth.cluster.directory.BucketRecords;
+import dev.firth.cluster.directory.BucketRecords.Read;
 import dev.firth.cluster.directory.Directory;
 import dev.firth.cluster.directory.OwnerNews;
 import dev.firth.cluster.ingest.Ingest;
@@ -47,6 +47,9 @@ public final class Router {
   private static final String WRITTEN = "written";
 
   record Question(TableRef table, int bucket, List<String> ids) {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Reply(Member owner, byte[] body) {}
 
   private final Context context;
   private final KnownTables tables;
@@ -176,44 +179,68 @@ public final class Router {
   public CompletableFuture<List<Boolean>> written(TableRef table, int bucket, List<String> ids) {
     byte[] request = Json.write(new Question(table, bucket, ids));
     return askUntil(context.loop().nowMs() + Timeouts.HOLD_MS, table, bucket, request)
-        .thenApply(answer -> List.of(Json.read(answer, Boolean[].class)));
+        .thenApply(reply -> List.of(Json.read(reply.body(), Boolean[].class)));
   }
 
   /**
    * See {@link Owners#awaitWriters}. Only an owner that takes writes answers a question. No route
-   * or client then pauses for longer than a silence, after which its write must get through.
+   * or client then pauses for longer than a silence, after which its write must get through, unless
+   * that owner has failed meanwhile.
    */
   public CompletableFuture<Void> awaitWriters(TableRef table, int buckets) {
     long untilMs = context.loop().nowMs() + Timeouts.HANDOFF_MS;
-    return Futures.each(
-            IntStream.range(0, buckets).boxed().toList(),
-            bucket ->
-                directory
-                    .peek(table, bucket)
+    return Futures.map(IntStream.range(0, buckets).boxed().toList(), b -> directory.peek(table, b))
+        .thenCompose(
+            reads -> {
+              List<Integer> used =
+                  reads.stream().filter(r -> r.record().epoch() > 0).map(Read::bucket).toList();
+              long askedMs = context.loop().nowMs();
+              return servingOwners(untilMs, table, used)
+                  .thenCompose(owners -> awaitCalm(untilMs, table, used, owners, askedMs));
+            });
+  }
+
+  /** The owners are asked again so as to answer at the end of the pause, if they are as quick. */
+  private CompletableFuture<Void> awaitCalm(
+      long untilMs, TableRef table, List<Integer> buckets, List<Member> owners, long askedMs) {
+    long pauseMs = Timeouts.SILENT_MS + Timeouts.OVERDUE_MS;
+    long againMs = Math.max(context.loop().nowMs(), askedMs + pauseMs);
+    return context
+        .loop()
+        .sleep(againMs - context.loop().nowMs())
+        .thenCompose(_ -> servingOwners(untilMs, table, buckets))
+        .thenCombine(context.loop().sleep(pauseMs), (next, _) -> next)
+        .thenCompose(
+            next ->
+                Futures.map(owners.stream().filter(it -> !next.contains(it)).toList(), this::live)
                     .thenCompose(
-                        read ->
-                            read.record().epoch() == 0
-                                ? Futures.done()
-                                : askUntil(
-                                        untilMs,
-                                        table,
-                                        bucket,
-                                        Json.write(new Question(table, bucket, List.of())))
-                                    .thenAccept(_ -> {})))
-        .thenCompose(_ -> context.loop().sleep(Timeouts.SILENT_MS + Timeouts.OVERDUE_MS));
+                        live ->
+                            live.contains(false) && context.loop().nowMs() < untilMs
+                                ? awaitCalm(untilMs, table, buckets, next, againMs)
+                                : Futures.done()));
+  }
+
+  /** The owners of these buckets, once each has answered. */
+  private CompletableFuture<List<Member>> servingOwners(
+      long untilMs, TableRef table, List<Integer> buckets) {
+    return Futures.map(
+            buckets,
+            b -> askUntil(untilMs, table, b, Json.write(new Question(table, b, List.of()))))
+        .thenApply(replies -> replies.stream().map(Reply::owner).distinct().toList());
   }
 
   /** A question waits for a bucket's next owner for as long as a write does. */
-  private CompletableFuture<byte[]> askUntil(
+  private CompletableFuture<Reply> askUntil(
       long untilMs, TableRef table, int bucket, byte[] request) {
     return directory
         .locate(table, bucket)
         .thenCompose(
             read -> {
               Member owner = requireNonNull(read.record().owner());
-              return context.isSelf(owner)
-                  ? writtenAsked(request)
-                  : detours.call(owner.peer(), WRITTEN, request);
+              return (context.isSelf(owner)
+                      ? writtenAsked(request)
+                      : detours.call(owner.peer(), WRITTEN, request))
+                  .thenApply(body -> new Reply(owner, body));
             })
         .exceptionallyCompose(
             error ->
@@ -264,7 +291,7 @@ public final class Router {
     return ingest.accepting(table, bucket);
   }
 
-  CompletableFuture<BucketRecords.Read> locate(TableRef table, int bucket) {
+  CompletableFuture<Read> locate(TableRef table, int bucket) {
     return directory.locate(table, bucket);
   }
 

@@ -231,7 +231,9 @@ final class Committer {
       var _ = context.heads().contents(name, table);
       flushes.putOffLook();
     }
-    boolean held = loop.nowMs() < heldUntilMs;
+    // A doubling keeps the table's writers waiting until these flushes are committed.
+    boolean doubling = head.table() instanceof Head.Table table && table.progress().doubling();
+    boolean held = loop.nowMs() < heldUntilMs && !doubling;
     Optional<FlushGathering.Ready> ready = flushes.ready(head, held, standIn);
     boolean due =
         ready.isPresent() || others.stream().anyMatch(w -> !held || loop.nowMs() >= w.limitMs());
