@@ -11,7 +11,7 @@ A second shortcut had the same fault in a milder form. Flushes that *seemed* to 
 | Raise the limit to the transport's 64 MiB | It mends the two cases, and moves the cliff. Not kept. |
 | One flush in each call, and refuse writes whose partition values could pass 64 MiB | Not built. A rescue's piece joins many writes, and one column can feed several partition fields, so we could prove no bound. |
 | Put a large offer on the store, and send its key | Not built. It is one more kind of object that holds rows' values, for the collector and for erasures. |
-| **Send a large offer in parts, and then ask by its ticket** | No limit on a call is left, but [the heap is one](offers-fill-their-committers-heap.md). The question that is repeated every 0.7 s is also small now. |
+| **Send a large offer in parts, and then ask by its ticket** | No limit on a call was left, but the heap was one, so [stored entries have since replaced the parts](offers-fill-their-committers-heap.md). The question that is repeated every 0.7 s is also small now. |
 | Delete the second shortcut altogether | Built first. All heirs of a small table then sent their rescue to one node, so heirs that were paused in turn each cost a wait: rows took 12.5 s, and two more failures added 2.5 s where they had added under 1 s. |
 | **Keep the shortcut, and ask the committer's own `Cuts` whether the flushes make a version alone** | Those stories pass again. The sender's test can no longer differ from the committer's. |
 

@@ -104,6 +104,12 @@ final class ClusterOwners implements Owners {
   }
 
   @Override
+  public boolean allUnderstand(Feature feature) {
+    return current().roster.members().stream()
+        .allMatch(m -> m.highestLevel() >= feature.level() || !current().health.seemsWell(m));
+  }
+
+  @Override
   public boolean answers(String incarnation) {
     return current().roster.member(incarnation).filter(current().health::answers).isPresent();
   }

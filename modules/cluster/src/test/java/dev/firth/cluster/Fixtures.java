@@ -15,6 +15,7 @@ import dev.firth.store.PutResult;
 import dev.firth.store.Storage;
 import dev.firth.store.Store;
 import dev.firth.tables.StreamTable;
+import dev.firth.tables.StreamTables;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableRef;
@@ -22,6 +23,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,11 +56,24 @@ public final class Fixtures {
         new Storage(loop, store),
         peers,
         UnpooledByteBufAllocator.DEFAULT,
-        null,
+        onlyForUploads(),
         new Counters(),
         new Overload(loop, new Counters()),
         bufferBytes,
         false);
+  }
+
+  private static StreamTables onlyForUploads() {
+    InvocationHandler handler =
+        (_, method, _) -> {
+          if (!method.getName().equals("takesStoredEntries")) {
+            throw new UnsupportedOperationException(method.getName());
+          }
+          return true;
+        };
+    return (StreamTables)
+        Proxy.newProxyInstance(
+            StreamTables.class.getClassLoader(), new Class<?>[] {StreamTables.class}, handler);
   }
 
   /** An owner of buckets that is sent no writes to coordinate. */

@@ -11,6 +11,8 @@ import dev.firth.runtime.Futures;
 import dev.firth.store.Listed;
 import dev.firth.store.Storage;
 import dev.firth.store.Store;
+import dev.firth.tables.StoredEntries;
+import dev.firth.tables.TableFiles.Version;
 import dev.firth.tables.iceberg.DataKey;
 import dev.firth.tables.iceberg.Definition;
 import dev.firth.tables.iceberg.Keys;
@@ -43,6 +45,7 @@ final class ErasureOrphanScan {
   private final ErasureTools tools;
   private final Storage storage;
   private final Definition table;
+  private final List<Long> committed;
   private final Erasure erasure;
   private final Erasure.Expired expired;
   private final ErasedRows rows;
@@ -57,14 +60,15 @@ final class ErasureOrphanScan {
   /** {@code discarded} has the keys that earlier searches have handed over, and is added to. */
   ErasureOrphanScan(
       ErasureTools tools,
-      Definition table,
+      Version version,
       Erasure erasure,
       ErasedRows rows,
       Set<String> discarded,
       Set<String> datedAhead) {
     this.tools = tools;
     this.storage = tools.context().storage();
-    this.table = table;
+    this.table = version.table();
+    this.committed = version.committed();
     this.erasure = erasure;
     this.expired = requireNonNull(erasure.stage().expired());
     this.rows = rows;
@@ -137,6 +141,10 @@ final class ErasureOrphanScan {
 
   /** Work that began before the expiry may have ended after it, and is known by its deadline. */
   private boolean isEarlierMetadata(Listed object) {
+    if (StoredEntries.isOne(object.key())) {
+      // The others are of rows that came after the erasure began.
+      return mayPrecedeExpiry(object) && StoredEntries.areSpent(object.key(), committed);
+    }
     return Keys.isMeta(object.key())
         && (Keys.deadline(object.key()) <= expired.counter() || mayPrecedeExpiry(object));
   }

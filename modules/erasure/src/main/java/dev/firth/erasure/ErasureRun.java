@@ -311,7 +311,7 @@ final class ErasureRun {
     }
     ErasureOrphanScan remnants =
         new ErasureOrphanScan(
-            tools, version.table(), erasure, rows(erasure, version), discarded, datedAhead);
+            tools, version, erasure, rows(erasure, version), discarded, datedAhead);
     // The logs come first, as a node could still write a file from one.
     return afterLogs(
         () ->

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.firth.runtime.Futures;
 import dev.firth.store.Damage;
 import dev.firth.store.Listed;
+import dev.firth.tables.Flush;
 import dev.firth.tables.ImportTables;
+import dev.firth.tables.StoredEntries;
 import dev.firth.tables.iceberg.Keys;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileMetadata;
@@ -139,6 +142,29 @@ class ErasureFaultsTest {
     awaitState(node, "e", "erased");
     assertThat(node.store.get(keyOf(leftover)).join()).isEmpty();
     assertThat(node.store.get(keyOf(later)).join()).isPresent();
+  }
+
+  /** They have the rows' partition values and bounds. Those of a later flush are still needed. */
+  @Test
+  void theStoredEntriesOfItsRowsAreGoneWhenItEnds() {
+    OneNode streams = new OneNode(GRACE_MS);
+    Engine table = new Engine(streams);
+    UnaryOperator<Flush> store =
+        flush ->
+            streams.loop.await(
+                StoredEntries.storeAll(
+                    streams.loop, streams.storage, streams.table().ref().uuid(), flush));
+    Flush earlier = store.apply(streams.upload(OneNode.SELF, "{'robot': 1, 'n': 1}"));
+    streams.commit(earlier);
+    call(streams, "PUT", "e", ROBOT_1);
+    awaitState(streams, "e", "expiring");
+    Flush later = store.apply(streams.upload(OneNode.SELF, "{'robot': 1, 'n': 2}"));
+
+    awaitState(streams, "e", "erased");
+
+    assertThat(streams.store.get(earlier.files().getFirst().location().key()).join()).isEmpty();
+    streams.commit(later);
+    assertThat(table.numbers()).containsExactly(2);
   }
 
   @Test

@@ -8,8 +8,8 @@ public enum Feature {
   /** An erasure may keep copies for followers while others of its table are under way. */
   COPIES_BESIDE_ERASURES(8),
 
-  /** Every committer takes an offer of flushes in several calls. */
-  OFFERS_IN_PARTS(8);
+  /** Every committer takes flushes whose manifest entries are on the store. */
+  STORED_ENTRIES(8);
 
   private final int level;
 

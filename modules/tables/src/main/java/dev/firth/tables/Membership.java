@@ -57,6 +57,11 @@ public interface Membership {
     return false;
   }
 
+  /** The same for every member that seems to be alive. */
+  default boolean allUnderstand(Feature feature) {
+    return false;
+  }
+
   /** Whether an incarnation has just answered any request of this node's. */
   default boolean answers(String incarnation) {
     return false;

@@ -53,6 +53,11 @@ public interface StreamTables {
   CompletableFuture<Optional<StreamTable>> rescue(
       TableRef table, List<Flush> flushes, String incarnation, BucketLogs.Ends ends);
 
+  /** Whether a flush may have {@link StoredEntries}, as any committer can read them. */
+  default boolean takesStoredEntries() {
+    return false;
+  }
+
   /** Says, for people, why the flushes that this node has on offer are in no version yet. */
   String obstacle(TableRef table);
 

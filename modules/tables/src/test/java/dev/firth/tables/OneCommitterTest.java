@@ -36,17 +36,19 @@ final class OneCommitterTest {
 
   @Test
   void aCommitterOfTheReleaseBeforeGetsALargeFlushInOneCall() {
-    giveCommittersNoParts();
+    runTheReleaseBefore();
 
     assertVisibleWithin(Timing.SECOND_COMMITTER_MS, twoLargeFlushes(7));
+    assertThat(cluster.loop.await(cluster.node(0).storage.list("tables/")))
+        .noneMatch(object -> StoredEntries.isOne(object.key()));
   }
 
   @Test
   @ExpectedToFail(
-      value = "A node of 0.6.0 takes no parts, and no call of over 64 MiB",
+      value = "A node of 0.6.0 reads no stored entries, and takes no call of over 64 MiB",
       withExceptions = AssertionError.class)
   void andAlsoOneThatNoCallCanCarry() {
-    giveCommittersNoParts();
+    runTheReleaseBefore();
 
     assertVisibleWithin(Timing.SECOND_COMMITTER_MS, twoLargeFlushes(50));
   }
@@ -60,13 +62,13 @@ final class OneCommitterTest {
   }
 
   @Test
-  void aLargeFlushWhosePartIsLostIsSentAgain() {
+  void aLargeOfferThatIsLostIsSentAgain() {
     raiseLevel();
-    AtomicInteger parts = new AtomicInteger();
-    cluster.losesCall = name -> name.equals("tables.offer-part") && parts.incrementAndGet() == 4;
+    AtomicInteger offers = new AtomicInteger();
+    cluster.losesCall = name -> name.equals("tables.offer") && offers.incrementAndGet() == 1;
 
-    assertVisibleWithin(Timing.SECOND_COMMITTER_MS, twoLargeFlushes(7));
-    assertThat(parts.get()).isGreaterThan(8);
+    assertVisibleWithin(Timing.VISIBLE_MS, twoLargeFlushes(7));
+    assertThat(offers.get()).isGreaterThan(2);
   }
 
   /** The dead node had moved its buckets away, and the version needs their new owner's flush. */
@@ -118,13 +120,12 @@ final class OneCommitterTest {
         .contains("The committer node-0 waits for bucket 1 on node-1");
   }
 
-  private void giveCommittersNoParts() {
-    cluster.peersRelease = Feature.OFFERS_IN_PARTS.level() - 1;
-    cluster.losesCall = name -> name.equals("tables.offer-part");
+  private void runTheReleaseBefore() {
+    cluster.peersRelease = Feature.STORED_ENTRIES.level() - 1;
   }
 
   private void raiseLevel() {
-    cluster.nodes.forEach(node -> node.storage.level().met(Feature.OFFERS_IN_PARTS.level()));
+    cluster.nodes.forEach(node -> node.storage.level().met(Feature.STORED_ENTRIES.level()));
   }
 
   private List<CompletableFuture<?>> twoLargeFlushes(int megabytes) {

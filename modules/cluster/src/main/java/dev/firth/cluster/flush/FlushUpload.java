@@ -9,6 +9,8 @@ import dev.firth.rows.EncodedFile;
 import dev.firth.rows.ParquetEncoder;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.MemoryUse;
+import dev.firth.tables.Flush;
+import dev.firth.tables.StoredEntries;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.iceberg.DataKey;
 import dev.firth.tables.manifest.Entries;
@@ -19,14 +21,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
 
 /**
  * Uploads one flush's files. A file is encoded only when the node has a slot to upload it in, and
- * only its compressed manifest entry outlives the upload. So memory does not grow with the number
- * of files. A flush asks for one batch of slots at a time, so flushes take turns.
+ * only its compressed manifest entry outlives the upload, and those go to the store too when they
+ * pile up. So memory does not grow with the number of files. A flush asks for one batch of slots at
+ * a time, so flushes take turns.
  *
  * <p>Nor does it grow with the nulls in the rows. Files that those make large wait for one of the
  * node's few turns, and each is stored before the next is encoded.
@@ -53,6 +57,8 @@ final class FlushUpload {
   private final PartitionSpec spec;
   private final String incarnation;
   private final List<CompletableFuture<List<Entries>>> batches = new ArrayList<>();
+  private final StoredEntries stored;
+  private final boolean storesEntries;
   private boolean failed;
 
   /** The incarnation is the one whose log holds the rows. */
@@ -60,6 +66,7 @@ final class FlushUpload {
       Context context,
       StreamTable table,
       PartitionSpec spec,
+      Flush.Range rows,
       String incarnation,
       Runnable afterEachFile,
       CompletableFuture<Void> leadingFilesStored) {
@@ -68,6 +75,8 @@ final class FlushUpload {
     this.context = context;
     this.table = table;
     this.spec = spec;
+    this.storesEntries = context.streams().takesStoredEntries();
+    this.stored = new StoredEntries(context.loop(), context.storage(), table.ref().uuid(), rows);
     this.incarnation = incarnation;
   }
 
@@ -85,7 +94,9 @@ final class FlushUpload {
     start(encoder, from, started);
     return started
         .thenCompose(_ -> Futures.map(batches, batch -> batch))
-        .thenApply(all -> all.stream().flatMap(List::stream).toList())
+        .thenApply(
+            all ->
+                Stream.concat(all.stream().flatMap(List::stream), stored.held().stream()).toList())
         .whenComplete((_, _) -> leadingFilesStored.complete(null));
   }
 
@@ -194,7 +205,9 @@ final class FlushUpload {
     return context.storage().stuckPuts().excuses(table.dataPrefix());
   }
 
-  private void track(CompletableFuture<List<Entries>> batch) {
+  private void track(CompletableFuture<List<Entries>> uploaded) {
+    CompletableFuture<List<Entries>> batch =
+        storesEntries ? uploaded.thenCompose(stored::add) : uploaded;
     batches.add(batch);
     Futures.on(batch, _ -> {}, _ -> failed = true);
     if (batches.size() == LEADING_BATCHES) {

@@ -132,6 +132,7 @@ public final class FlushWriter {
                       context,
                       table,
                       part.spec(),
+                      encoded.ranges.getFirst(),
                       incarnation,
                       encoded.afterEachFile,
                       encoded.leadingFilesStored);

@@ -12,18 +12,24 @@ import dev.firth.rows.BucketRows;
 import dev.firth.rows.JsonRows;
 import dev.firth.rows.RowSchema;
 import dev.firth.rows.StreamLayout;
+import dev.firth.runtime.Json;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.tables.Flush;
+import dev.firth.tables.StoredEntries;
 import dev.firth.tables.StreamTable;
 import dev.firth.tables.manifest.Entries;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
@@ -73,11 +79,35 @@ class UploadSlotsTest {
     assertThat(context.swollenBatches().used()).isZero();
   }
 
+  /** The partition values of these files take 6 MB. */
+  @Test
+  void aFlushHoldsFewOfItsFilesEntries() {
+    Random random = new Random(1);
+    IntFunction<String> key = _ -> new BigInteger(5_000, random).toString(32);
+
+    Flush flush = loop.await(flush("tables/other/", 6_000, 1, key));
+
+    assertThat(Json.write(flush).length).isLessThan(2 * StoredEntries.HELD_BYTES);
+    Stream<Entries> all =
+        flush.files().stream()
+            .flatMap(
+                some ->
+                    some.inStore()
+                        ? loop.await(StoredEntries.read(loop, context.storage(), some)).stream()
+                        : Stream.of(some));
+    assertThat(all.mapToLong(Entries::rows).sum()).isEqualTo(6_000);
+  }
+
   private CompletableFuture<Flush> flush(String prefix, int files) {
     return flush(prefix, files, 1);
   }
 
   private CompletableFuture<Flush> flush(String prefix, int files, int nameChars) {
+    return flush(prefix, files, nameChars, "r%d"::formatted);
+  }
+
+  private CompletableFuture<Flush> flush(
+      String prefix, int files, int nameChars, IntFunction<String> key) {
     Schema schema =
         new Schema(
             optional(1, "key", Types.StringType.get()),
@@ -88,7 +118,8 @@ class UploadSlotsTest {
     StreamLayout layout = new StreamLayout(Map.of(0, schema), 0, spec, 1, 1);
     String json =
         IntStream.range(0, files)
-            .mapToObj("{\"key\": \"r%d\"}"::formatted)
+            .mapToObj(key)
+            .map("{\"key\": \"%s\"}"::formatted)
             .collect(Collectors.joining("\n"));
     BucketRows rows =
         JsonRows.parse(RowSchema.of(layout, 0), json.getBytes(UTF_8), true).getFirst();

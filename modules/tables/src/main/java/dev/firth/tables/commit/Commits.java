@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * Sends this node's changes to their tables' committers, and handles those that other nodes send
@@ -45,25 +44,7 @@ public final class Commits {
     this.peers = peers;
     this.calls = new Calls(context, peers);
     this.waits = new HeadWaits(context, peers, name -> of(name).local().watch());
-    calls.serve(
-        Offer.OPERATION,
-        request -> {
-          Offer offer = Json.read(request, Offer.class);
-          return answer(offer.envelope(), () -> offer);
-        });
-    OfferParts parts = new OfferParts(loop);
-    calls.serve(
-        OfferParts.PART,
-        request -> {
-          parts.add(Json.read(request, OfferParts.Part.class));
-          return completedFuture(new byte[0]);
-        });
-    calls.serve(
-        OfferParts.ASK,
-        request -> {
-          OfferParts.Ask ask = Json.read(request, OfferParts.Ask.class);
-          return Futures.done().thenCompose(_ -> answer(ask.offer(), () -> parts.take(ask)));
-        });
+    calls.serve(Offer.OPERATION, request -> answer(Json.read(request, Offer.class)));
     peers.listen(
         Offer.COPY, Offer.class, it -> of(it.table()).local().keep((Change.Flushes) it.change()));
     calls.serve(
@@ -152,7 +133,7 @@ public final class Commits {
     return tables.computeIfAbsent(name, _ -> new Committers(context, calls, name));
   }
 
-  private CompletableFuture<byte[]> answer(Offer.Envelope offer, Supplier<Offer> contents) {
+  private CompletableFuture<byte[]> answer(Offer offer) {
     Peer self = context.owners().self();
     if (!context.owners().reachesStore() || !self.id().equals(offer.to())) {
       return failedFuture(Refusals.outOfTouch());
@@ -160,9 +141,8 @@ public final class Commits {
     Committers committers = of(offer.table());
     CompletableFuture<Outcome> outcome = tickets.get(offer.ticket());
     if (outcome == null) {
-      Offer whole = contents.get();
-      outcome = committers.local().submit(whole);
-      if (whole.change() instanceof Change.Flushes) {
+      outcome = committers.local().submit(offer);
+      if (offer.change() instanceof Change.Flushes) {
         outcome = outcome.thenApply(Outcome::withoutSnapshots);
       }
       tickets.put(offer.ticket(), outcome);

@@ -1,5 +1,6 @@
 package dev.firth.tables.commit;
 
+import dev.firth.runtime.Gate;
 import dev.firth.runtime.Loop;
 import dev.firth.store.Storage;
 import dev.firth.store.StoreClock;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
  *
  * @param clock dates versions
  * @param memoryBytes what the node has for tables
+ * @param flushManifests bounds the manifests that are being made of stored entries
  * @param checkpointed is told when this node has committed a table's new checkpoint
  */
 public record Context(
@@ -25,7 +27,32 @@ public record Context(
     Counters counters,
     StoreClock clock,
     long memoryBytes,
+    Gate flushManifests,
     Consumer<TableName> checkpointed) {
+  /** One takes about a quarter of this. */
+  private static final long HEAP_PER_FLUSH_MANIFEST = 64 << 20;
+
+  public Context(
+      Loop loop,
+      Storage storage,
+      Heads heads,
+      Owners owners,
+      Counters counters,
+      StoreClock clock,
+      long memoryBytes,
+      Consumer<TableName> checkpointed) {
+    this(
+        loop,
+        storage,
+        heads,
+        owners,
+        counters,
+        clock,
+        memoryBytes,
+        new Gate(Math.max(1, loop.heap().heapBytes() / HEAP_PER_FLUSH_MANIFEST)),
+        checkpointed);
+  }
+
   /** The URI that the store's keys are relative to. */
   public String root() {
     return storage.uri("");

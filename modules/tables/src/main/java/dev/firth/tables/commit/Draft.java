@@ -129,9 +129,14 @@ final class Draft {
 
   /** Adds the cut, as one version, and gives the next head if anything has changed. */
   Optional<Next> finish(
-      @Nullable Cut cut, Merger.Merges merges, boolean publish, List<Peer> committers) {
+      @Nullable Cut cut,
+      List<Manifest> written,
+      Merger.Merges merges,
+      boolean publish,
+      List<Peer> committers) {
     if (cut != null) {
-      changed |= find(cut.table()).map(found -> found.addFlushes(cut, merges)).orElse(false);
+      changed |=
+          find(cut.table()).map(found -> found.addFlushes(cut, written, merges)).orElse(false);
     }
     return changed ? Optional.of(next(publish, committers)) : Optional.empty();
   }

@@ -34,11 +34,4 @@ record Offer(
    * @param activity see {@link Committer#activity}
    */
   record Reply(@Nullable Outcome outcome, boolean hasAReason, @Nullable String activity) {}
-
-  /** What a node needs to know an offer again. */
-  record Envelope(String ticket, String to, TableName table) {}
-
-  Envelope envelope() {
-    return new Envelope(ticket, to, table);
-  }
 }

@@ -3,6 +3,8 @@ package dev.firth.tables.commit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.runtime.Futures;
+import dev.firth.store.Feature;
+import dev.firth.store.Level;
 import dev.firth.tables.BucketLogs;
 import dev.firth.tables.CompactionPauses;
 import dev.firth.tables.Evidence;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class Streams implements StreamTables {
   private final Heads heads;
   private final Membership owners;
+  private final Level level;
   private final Commits commits;
   private final CompactionPauses pauses;
   private final Set<UUID> met = new HashSet<>();
@@ -45,6 +48,7 @@ public final class Streams implements StreamTables {
     this.pauses = pauses;
     this.heads = context.heads();
     this.owners = context.owners();
+    this.level = context.storage().level();
     this.commits = commits;
   }
 
@@ -102,6 +106,13 @@ public final class Streams implements StreamTables {
     return commits
         .submit(table.name(), new Change.Doubled(table.uuid(), buckets))
         .thenCompose(head -> view(table, head));
+  }
+
+  @Override
+  public boolean takesStoredEntries() {
+    return level.allows(Feature.STORED_ENTRIES)
+        || (level.highest() >= Feature.STORED_ENTRIES.level()
+            && owners.allUnderstand(Feature.STORED_ENTRIES));
   }
 
   @Override

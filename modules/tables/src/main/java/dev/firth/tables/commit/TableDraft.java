@@ -165,14 +165,19 @@ final class TableDraft {
   /**
    * Makes one version of a cut's flushes if they continue the offsets, and tells whether they did.
    *
+   * @param written the manifests of the cut's stored entries
    * @param merges ride along, as far as they still apply
    */
-  boolean addFlushes(Cut cut, Merger.Merges merges) {
+  boolean addFlushes(Cut cut, List<Manifest> written, Merger.Merges merges) {
     if (!cut.from().equals(progress.offsets())) {
       return false;
     }
+    if (written.isEmpty() && cut.files().anyMatch(Entries::inStore)) {
+      // Another change of the batch has brought the offsets to where the cut starts.
+      return false;
+    }
     progress = progress.advancedTo(cut.to());
-    append(cut.flushes().stream().flatMap(flush -> flush.files().stream()).toList(), merges);
+    append(cut.files().toList(), written, merges);
     return true;
   }
 
@@ -610,8 +615,8 @@ final class TableDraft {
         committers.stream().skip(1).toList());
   }
 
-  private void append(List<Entries> files, Merger.Merges merges) {
-    long snapshotId = uploads.snapshotId();
+  private void append(List<Entries> files, List<Manifest> written, Merger.Merges merges) {
+    long snapshotId = written.isEmpty() ? uploads.snapshotId() : written.getFirst().snapshotId();
     List<Manifest> current = requireNonNull(manifests);
     List<Manifest> added = new ArrayList<>();
     List<String> removed = new ArrayList<>();
@@ -620,7 +625,7 @@ final class TableDraft {
       added.addAll(ready.added());
       removed.addAll(ready.removed());
     }
-    List<List<Entries>> runs = Entries.split(files);
+    List<List<Entries>> runs = Entries.split(files.stream().filter(one -> !one.inStore()).toList());
     for (List<Entries> entries : runs) {
       int specId = entries.getFirst().specId();
       ManifestBuilder builder = new ManifestBuilder(definition.spec(specId), snapshotId);
@@ -637,6 +642,7 @@ final class TableDraft {
         appended.put(built.manifest().uri(), entries);
       }
     }
+    added.addAll(0, written);
     long bytes = files.stream().mapToLong(Entries::bytes).sum();
     addSnapshot(new Summary(DataOperations.APPEND, added, removed, bytes, 0));
   }

@@ -10,6 +10,7 @@ import dev.firth.store.Listed;
 import dev.firth.store.Priority;
 import dev.firth.store.Storage;
 import dev.firth.tables.Head;
+import dev.firth.tables.StoredEntries;
 import dev.firth.tables.commit.Context;
 import dev.firth.tables.commit.Counters;
 import dev.firth.tables.iceberg.Keys;
@@ -141,6 +142,10 @@ final class Sweep {
       String key = object.key();
       if (key.endsWith(Keys.TRASH)) {
         trashed.put(key, object);
+      } else if (StoredEntries.isOne(key)) {
+        if (StoredEntries.areSpent(key, table.progress().offsets())) {
+          unreached.add(storage.uri(key));
+        }
       } else if (!reach.reaches(storage.uri(key))) {
         if (Keys.deadline(key) > counter) {
           unfenced = true;

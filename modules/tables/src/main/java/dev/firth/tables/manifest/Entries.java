@@ -1,5 +1,6 @@
 package dev.firth.tables.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.tables.manifest.Manifest.Bounds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * New files of one partition spec, encoded as a manifest holds them. An owner encodes them once,
@@ -20,11 +22,25 @@ import org.apache.iceberg.PartitionSpec;
  * @param records the files as Avro byte strings, compressed if there are more than a few. A file
  *     then takes about 40 bytes, where a {@link DataFile} takes kilobytes.
  * @param bytes the size of the files
+ * @param location where the entries are, if they are on the store. There are then no records, so a
+ *     node that does not know this field fails, and cannot commit the rows without their files.
  */
 public record Entries(
-    int specId, int files, byte[] records, long rows, long bytes, List<Bounds> partitions) {
+    int specId,
+    int files,
+    byte[] records,
+    long rows,
+    long bytes,
+    List<Bounds> partitions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Location location) {
   /** Starting a compressor costs more than it saves on so few files. */
   private static final int UNCOMPRESSED_FILES = 4;
+
+  /** So many bytes of stored entries make a manifest. */
+  private static final int RUN_BYTES = 3 << 20;
+
+  /** An object on the store, and about its size. */
+  public record Location(String key, int length) {}
 
   public static Entries of(PartitionSpec spec, List<DataFile> files) {
     RecordFormat format = EntryFormat.of(spec);
@@ -43,7 +59,28 @@ public record Entries(
         files.size() > UNCOMPRESSED_FILES ? Blocks.deflate(records) : records,
         files.stream().mapToLong(DataFile::recordCount).sum(),
         files.stream().mapToLong(DataFile::fileSizeInBytes).sum(),
-        ranges.bounds());
+        ranges.bounds(),
+        null);
+  }
+
+  /** What stands for entries of one spec that are stored there. */
+  public static Entries at(Location location, List<Entries> stored) {
+    return new Entries(
+        stored.getFirst().specId,
+        stored.stream().mapToInt(Entries::files).sum(),
+        new byte[0],
+        stored.stream().mapToLong(Entries::rows).sum(),
+        stored.stream().mapToLong(Entries::bytes).sum(),
+        List.of(),
+        location);
+  }
+
+  public boolean inStore() {
+    return location != null;
+  }
+
+  public long memoryBytes() {
+    return records.length + Bounds.bytes(partitions);
   }
 
   /** Splits entries into runs that each make one manifest: of one spec, and not over full. */
@@ -53,13 +90,16 @@ public record Entries(
     all.forEach(some -> bySpec.computeIfAbsent(some.specId, _ -> new ArrayList<>()).add(some));
     for (List<Entries> ofSpec : bySpec.values()) {
       int room = 0;
+      long bytes = 0;
       for (Entries some : ofSpec) {
-        if (room <= 0) {
+        if (room <= 0 || bytes >= RUN_BYTES) {
           runs.add(new ArrayList<>());
           room = Manifest.FULL_FILES;
+          bytes = 0;
         }
         runs.getLast().add(some);
         room -= some.files;
+        bytes += some.location == null ? 0 : some.location.length;
       }
     }
     return runs;

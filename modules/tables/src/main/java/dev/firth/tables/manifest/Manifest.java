@@ -38,10 +38,15 @@ public record Manifest(
 
   /** The values of one partition field, in Iceberg's single-value encoding. */
   public record Bounds(
-      boolean hasNull,
-      @Nullable Boolean hasNan,
-      byte @Nullable [] lower,
-      byte @Nullable [] upper) {}
+      boolean hasNull, @Nullable Boolean hasNan, byte @Nullable [] lower, byte @Nullable [] upper) {
+    static long bytes(List<Bounds> fields) {
+      return fields.stream().mapToLong(field -> length(field.lower) + length(field.upper)).sum();
+    }
+
+    private static long length(byte @Nullable [] value) {
+      return value == null ? 0 : value.length;
+    }
+  }
 
   /** No delete file in these manifests applies to a data file with a higher sequence number. */
   public static long lastDeleteSequence(List<Manifest> manifests) {

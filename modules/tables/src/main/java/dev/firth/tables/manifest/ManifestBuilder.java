@@ -31,6 +31,9 @@ public final class ManifestBuilder {
   private static final LoadingCache<PartitionSpec, Map<String, String>> HEADERS =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(ManifestBuilder::header);
 
+  /** Longer ranges of partitions are left out, as each later version's list would repeat them. */
+  private static final int MOST_BOUNDS_BYTES = 8 << 10;
+
   private final PartitionSpec spec;
   private final long snapshotId;
   private final RecordFormat format;
@@ -162,7 +165,8 @@ public final class ManifestBuilder {
   private List<Manifest.Bounds> partitionBounds() {
     boolean byUuid =
         spec.partitionType().fields().stream().anyMatch(f -> f.type().typeId() == TypeID.UUID);
-    return byUuid ? List.of() : ranges.bounds();
+    List<Manifest.Bounds> bounds = ranges.bounds();
+    return byUuid || Manifest.Bounds.bytes(bounds) > MOST_BOUNDS_BYTES ? List.of() : bounds;
   }
 
   private void copy(int status, @Nullable Long snapshot, Entry entry) {
