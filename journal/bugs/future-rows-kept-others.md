@@ -14,6 +14,22 @@
 
 **Cost.** Such a file is copied once in each age until its last row's time has come. A look at a file that is not yet due takes one more listing, for the time at which it was written.
 
-**What is left.** Once the last row's time has come, the file waits for that row as any other does. Its oldest row can then reach three times the age. Splitting such files too would copy every file of a fleet that has one clock in 1970 and one an hour fast, so I did not build it. `RetentionTest.norDoTheLastOfThem` is expected to fail.
-
 **Test:** `RetentionTest.rowsOfEveryHourToComeKeepNoOtherForTwiceItsAge`. Its case of one flush failed before. That of a hundred guards the merging of future files.
+
+## The last of those rows
+
+That fix left a gap, which its own test of 19 hourly rows showed. Once the last row's time had come, the file waited for that row as any other does, and its oldest row reached three times the age.
+
+**Cause.** A file was looked at for a split only while its newest row lay in the future. Retention and the index of manifests each had that test, in words of their own.
+
+| Option | Verdict |
+|---|---|
+| Look at every file whose rows span more than the age | Every file with one row of 1970 would be read at once. Not built. |
+| Split whenever that is due before the whole file is | A fleet with one clock in 1970 and one an hour fast would have every file copied, to save that hour |
+| **That, if it saves over an eighth of the age** | Chosen. Compaction already allows itself the same eighth. |
+
+**Fix.** `MaxAge.dueMs` is the one rule for both. It goes by a file's bounds and the time in its name, so no file of a node is read before its split is due.
+
+**Cost.** A fleet that has both an ancient clock and one that is fast by over an eighth of the age gets each file copied once. An imported file whose rows span more than the age has its time column read once. Entries that are already in the index of manifests keep their later times.
+
+**Tests:** all five cases of `RetentionTest.norDoTheLastOfThem` failed before. `anAncientRowBesideOneOfASlightlyFastClockHasNoFileCopied` guards the eighth.

@@ -10,14 +10,14 @@ import dev.firth.tables.rules.UpkeepRules;
  * @param cutoffMs the time before which rows are too old
  */
 record AgeWindows(long widthMs, long cutoffMs, long nowMs) {
-  private static final int WINDOWS_PER_AGE = 8;
   private static final long ALL_AHEAD = Long.MAX_VALUE;
   private static final long BOTH_BOUNDS_WRONG = Long.MIN_VALUE;
 
   /** A window that is shorter than the wait between retention's passes would gain nothing. */
   static AgeWindows of(UpkeepRules rules, Pace pace, long nowMs) {
     long ageMs = rules.maxAge().map(UpkeepRules.MaxAge::ms).orElse(Long.MAX_VALUE);
-    return new AgeWindows(Math.max(ageMs / WINDOWS_PER_AGE, pace.sweepMs()), nowMs - ageMs, nowMs);
+    return new AgeWindows(
+        Math.max(ageMs / UpkeepRules.MaxAge.WINDOWS, pace.sweepMs()), nowMs - ageMs, nowMs);
   }
 
   /**

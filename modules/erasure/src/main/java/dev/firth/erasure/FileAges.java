@@ -93,9 +93,9 @@ final class FileAges {
   }
 
   /**
-   * For a file with rows whose time is null or lies ahead. Once that is due, it moves the rows that
-   * are too old into a file of their own. The table keeps the same rows. Answers with the time that
-   * the cutoff must pass for it to be due.
+   * For a file with rows whose time is null, or lay ahead when it was written. Once that is due, it
+   * moves the rows that are too old into a file of their own. The table keeps the same rows.
+   * Answers with the time that the cutoff must pass for it to be due.
    */
   CompletableFuture<Long> splitOffOld(Definition table, MaxAge age, LiveFile live, long cutoffMs) {
     BitSet old = new BitSet();
@@ -135,8 +135,7 @@ final class FileAges {
 
   /**
    * A split is due when all the rows whose time has come are too old. But more of them may keep
-   * coming, so it is also due when one has twice the age. That counts only in a file which is old
-   * itself, or one wrong clock would have every new file copied.
+   * coming, so it is also due when one has twice the age.
    */
   private CompletableFuture<Long> splitDueMs(
       DataFile file, LongSummaryStatistics past, MaxAge age, long cutoffMs) {
@@ -144,8 +143,7 @@ final class FileAges {
       return completedFuture(past.getCount() == 0 ? NEVER : past.getMax());
     }
     return writtenMs(file)
-        .thenApply(
-            writtenMs -> Math.min(past.getMax(), Math.max(past.getMin() + age.ms(), writtenMs)));
+        .thenApply(writtenMs -> Math.min(past.getMax(), age.splitMs(past.getMin(), writtenMs)));
   }
 
   /** Bounds from another writer's footer may be in the wrong unit, or simply false. */

@@ -14,6 +14,7 @@ import dev.firth.runtime.Gate;
 import dev.firth.store.StoreClock;
 import dev.firth.tables.TableFiles.LiveFile;
 import dev.firth.tables.TableFiles.Version;
+import dev.firth.tables.iceberg.DataKey;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.rules.UpkeepRules.MaxAge;
 import java.util.ArrayList;
@@ -187,15 +188,20 @@ final class Retention {
         });
   }
 
-  /** A file of Firth's with a row whose time is null or lies ahead is looked at from its oldest. */
+  /** A file that cannot be split waits for its newest row. */
   private long dueMs(Version version, LiveFile live, MaxAge age, long cutoffMs) {
     DataFile file = live.file();
     long newestMs = age.newestMs(file.upperBounds(), file.nullValueCounts());
-    boolean maySplit =
-        newestMs > cutoffMs + age.ms()
-            && live.sequence() > version.lastDeleteSequence()
-            && !FileEraser.isEngines(context, version.table(), file);
-    return maySplit ? age.boundMs(file.lowerBounds()) : newestMs;
+    if (live.sequence() <= version.lastDeleteSequence()
+        || FileEraser.isEngines(context, version.table(), file)) {
+      return newestMs;
+    }
+    String dataPrefix = context.storage().uri(version.table().dataPrefix());
+    return age.dueMs(
+        age.boundMs(file.lowerBounds()),
+        newestMs,
+        DataKey.parse(dataPrefix, file.location()),
+        cutoffMs + age.ms());
   }
 
   /**

@@ -27,6 +27,7 @@ import org.apache.iceberg.data.Record;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -129,17 +130,36 @@ class RetentionTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A file is no longer split once the time of its last row has come",
-      withExceptions = AssertionError.class)
-  void norDoTheLastOfThem() {
+  @ParameterizedTest
+  @CsvSource({"13, 1", "19, 1", "19, 1024", "28, 1024", "37, 1"})
+  void norDoTheLastOfThem(int hours, String largeManifest) {
     Engine engine = new Engine(node, TEN_HOURS);
-    node.write(SELF, IntStream.range(0, 19).mapToObj(n -> row(n, -n)).collect(joining()));
+    engine.table().updateProperties().set("firth.large-manifest-files", largeManifest).commit();
+    node.write(SELF, IntStream.range(0, hours).mapToObj(n -> row(n, -n)).collect(joining()));
 
-    node.loop.advance(22 * HOUR_MS);
+    for (int hour = 1; hour < hours + 12; hour++) {
+      node.loop.advance(HOUR_MS);
+      int tooOld = hour - 22;
+      assertThat(engine.numbers())
+          .as("after %d hours", hour)
+          .containsAll(IntStream.range(Math.max(0, hour - 9), hours).boxed().toList())
+          .allMatch(n -> n > tooOld);
+    }
+  }
 
-    assertThat(engine.numbers()).doesNotContain(0);
+  @Test
+  void anAncientRowBesideOneOfASlightlyFastClockHasNoFileCopied() {
+    Engine engine = new Engine(node, TEN_HOURS);
+    node.write(SELF, row(0, 9_000) + row(1, 0) + row(2, -1));
+    List<String> flushed = node.storedFiles();
+    node.loop.advance(2 * HOUR_MS);
+
+    for (int step = 0; step < 40; step++) {
+      node.loop.advance(HOUR_MS / 4);
+      assertThat(node.storedFiles()).isSubsetOf(flushed);
+    }
+
+    assertThat(engine.numbers()).isEmpty();
   }
 
   @Test

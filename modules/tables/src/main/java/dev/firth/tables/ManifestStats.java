@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param smallestBytes the size of the smallest file that compaction could take
  * @param retentionColumn that column's ID when the manifest was read, or null if there was none
  * @param oldestMs retention has nothing to do before its limit passes this time. It is the lowest
- *     {@link MaxAge#newestMs} of any file, but a file that may have to be split counts by its
- *     oldest row.
+ *     {@link MaxAge#dueMs} of any file.
  */
 public record ManifestStats(
     List<Range> ranges,
@@ -74,7 +73,7 @@ public record ManifestStats(
             }
             if (age != null) {
               long newestMs = age.newestMs(entry.upperBounds(), entry.nullCounts());
-              long dueMs = newestMs > nowMs ? age.boundMs(entry.lowerBounds()) : newestMs;
+              long dueMs = age.dueMs(age.boundMs(entry.lowerBounds()), newestMs, key, nowMs);
               oldestMs = Math.min(oldestMs, dueMs);
             }
           }

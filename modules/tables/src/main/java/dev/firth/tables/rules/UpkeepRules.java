@@ -1,6 +1,7 @@
 package dev.firth.tables.rules;
 
 import dev.firth.parquet.GroupSize;
+import dev.firth.tables.iceberg.DataKey;
 import dev.firth.tables.iceberg.Definition;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.wire.ErrorCode;
@@ -42,6 +43,9 @@ public record UpkeepRules(
 
   /** Rows may go once their value in a date or timestamp column is this old. */
   public record MaxAge(NestedField column, long ms) {
+    /** Rows may stay one such part of the age longer, where that saves much work. */
+    public static final int WINDOWS = 8;
+
     public Limit limit() {
       return new Limit(column.fieldId(), ms);
     }
@@ -55,6 +59,34 @@ public record UpkeepRules(
       return nullCounts == null || nullCounts.getOrDefault(column.fieldId(), 1L) > 0
           ? Long.MAX_VALUE
           : boundMs(upperBounds);
+    }
+
+    /**
+     * Retention has nothing to do with a file until its limit passes this time. Mostly that is the
+     * time of the newest row. But the old rows are split off sooner if that one has not come yet,
+     * or would keep another for well over twice the age.
+     *
+     * @param key empty if no node named the file
+     */
+    public long dueMs(long oldestMs, long newestMs, Optional<DataKey> key, long nowMs) {
+      if (newestMs > nowMs) {
+        return oldestMs;
+      }
+      long splitMs = splitMs(oldestMs, key.map(DataKey::wallMs).orElse(oldestMs));
+      // A clock that is only a little fast is not worth a copy of each file.
+      return newestMs > plus(splitMs, ms / WINDOWS) ? splitMs : newestMs;
+    }
+
+    /**
+     * Once the limit passes this, a file's oldest row has twice the age. That counts only in a file
+     * which is old itself, or one wrong clock would have every new file copied.
+     */
+    public long splitMs(long oldestMs, long writtenMs) {
+      return Math.max(plus(oldestMs, ms), writtenMs);
+    }
+
+    private static long plus(long timeMs, long spanMs) {
+      return timeMs > Long.MAX_VALUE - spanMs ? Long.MAX_VALUE : timeMs + spanMs;
     }
 
     /** The time of a bound in a file's metrics, or {@link Long#MAX_VALUE} if it has none. */
