@@ -251,16 +251,13 @@ public final class OutsideCommit {
                         : snap)
             .toList();
     Metadata next = withLogs(before, after.withSnapshots(snapshots), nowMs);
-    return removesDefinitions() ? next : HistoryRules.withParentsSpared(before, next, nowMs);
+    return removesSpecs() ? next : HistoryRules.withParentsSpared(before, next, nowMs);
   }
 
-  /** An expired snapshot may have used the schemas and specs that go with it. */
-  private boolean removesDefinitions() {
+  /** Only its manifests could tell whether an expired snapshot needs one of them. */
+  private boolean removesSpecs() {
     return request.updates().stream()
-        .anyMatch(
-            update ->
-                update instanceof MetadataUpdate.RemoveSchemas
-                    || update instanceof MetadataUpdate.RemovePartitionSpecs);
+        .anyMatch(MetadataUpdate.RemovePartitionSpecs.class::isInstance);
   }
 
   /** A table that an engine has made, with none of its versions dated in the future. */
