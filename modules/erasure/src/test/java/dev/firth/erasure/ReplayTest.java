@@ -725,6 +725,48 @@ class ReplayTest {
     assertThat(copiesForFollowers()).isOne();
   }
 
+  /** An erasure's search may hand over a copy that another erasure has committed meanwhile. */
+  @Test
+  void aCopyThatIsDiscardedThoughItHasBeenCommittedStays() {
+    String copy = eraseAfterADelete();
+
+    node.loop.await(node.tables.files().discard(node.table().ref(), List.of(copy)));
+    node.loop.advance(3 * GRACE_MS);
+
+    assertThat(node.store.get(copy).join()).isPresent();
+    assertGivesAllButTheErased(follower(16 << 20));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLeftoverCopyWithTheRowsIsGoneWhenAnErasureEnds(boolean besideAnother) {
+    String copy = eraseAfterADelete();
+    String leftover = Keys.followed(node.table().ref().uuid()) + "leftover.parquet";
+    node.loop.await(node.storage.put(leftover, node.store.get(copy).join().orElseThrow().bytes()));
+    if (besideAnother) {
+      ErasureTest.call(node, "PUT", "other", "{'where': ['robot=78']}");
+    }
+
+    erase(1);
+
+    assertThat(node.store.get(leftover).join()).isEmpty();
+    assertThat(node.store.get(copy).join()).isEmpty();
+  }
+
+  /** Gives the key of the one copy for followers that this leaves. */
+  private String eraseAfterADelete() {
+    allowCopiesBesideErasures();
+    Engine engine = new Engine(node, "firth.buckets", "1", "firth.compaction.enabled", "false");
+    engine.table().newDelete().deleteFile(node.firstFile(write(6, () -> 1 + next % 3, 0))).commit();
+    write(3, () -> 3, 0);
+    erase(2);
+    assertThat(copiesForFollowers()).isOne();
+    return node.loop
+        .await(node.storage.list(Keys.followed(node.table().ref().uuid())))
+        .getFirst()
+        .key();
+  }
+
   /** The first erasure has made its copy, and is writing its root, when the second one expires. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
