@@ -24,7 +24,7 @@ def replace_and_publish_an_import(cluster: DevCluster, sql: Sql, table: str, fol
     night = f"{table}_night"
     (folder / "trips.csv").write_text("km\n1\n-1\n2\n")
     cluster.firth("import", night, str(folder / "trips.csv"))
-    time.sleep(1.1)  # A statement's ID has its time in whole seconds.
+    time.sleep(5)  # A statement's ID and the store both have their times in whole seconds.
 
     sql(f"CREATE OR REPLACE TABLE {night} AS SELECT * FROM {night} WHERE km > 0")
     sql(f"ALTER TABLE {night} RENAME TO {table}")

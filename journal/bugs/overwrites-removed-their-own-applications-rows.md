@@ -30,7 +30,7 @@ We considered using Trino's scan reports, which need no clock. They name no stat
 
 ## What remains
 
-Each has a test that is expected to fail.
+Each had a test that was expected to fail. [The next entry](overwrites-that-cannot-be-told-apart.md) mends part of the first two.
 
 | Case | Why | Test |
 |---|---|---|

@@ -25,6 +25,7 @@ import org.apache.iceberg.Transactions;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -128,17 +129,34 @@ class OverwritesOfImportsTest {
     assertThat(catchThrowable(() -> replaceInTrino(node.loop.wallMs() + 1, () -> {}))).isNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2000, false", "10000, false", "60000, false", "10000, true", "60000, true"})
+  void norIfItsCommitIsAlsoDelayed(long aheadMs, boolean byTrino) {
+    trinoAheadMs = aheadMs;
+    long receivedMs = node.loop.wallMs();
+    node.loop.advance(byTrino ? 5_000 : 1_000);
+    if (byTrino) {
+      insertInTrino(2);
+    } else {
+      load(2);
+    }
+
+    assertThatThrownBy(() -> replaceInTrino(receivedMs, () -> node.loop.advance(10_000)))
+        .hasMessageContaining(UNSEEN);
+    assertThat(rowsByFile()).containsExactly(2L);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "A commit that was long on its way hides that much of its clock's error",
+      value = "It sends what a statement does that came a minute later",
       withExceptions = AssertionError.class)
-  void norIfItsCommitIsAlsoDelayed() {
-    trinoAheadMs = 10_000;
+  void norIfItsClockWasAheadOnlyWhenItStarted() {
     long receivedMs = node.loop.wallMs();
     node.loop.advance(1_000);
     load(2);
+    node.loop.advance(90_000);
 
-    var _ = catchThrowable(() -> replaceInTrino(receivedMs, () -> node.loop.advance(10_000)));
+    var _ = catchThrowable(() -> replaceInTrino(receivedMs + 60_000, () -> {}));
 
     assertThat(rowsByFile()).contains(2L);
   }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.runtime.Batched;
 import dev.firth.runtime.Timing;
 import dev.firth.runtime.api.LoadToken;
+import dev.firth.store.Listed;
 import dev.firth.tables.Applications.Application;
 import dev.firth.tables.Head;
 import dev.firth.tables.commit.Context;
@@ -61,6 +62,9 @@ final class UnseenRows {
       DateTimeFormatter.ofPattern("uuuuMMdd_HHmmss").withZone(ZoneOffset.UTC);
 
   private static final long TRINO_TICK_MS = 1_000;
+
+  /** A store gives times in whole seconds, and its answer to a put takes a while. */
+  private static final long LISTED_ERROR_MS = 2_000;
 
   /** Newer Sparks count what these statements did. They remove only the files that they read. */
   private static final Pattern ROW_LEVEL = Pattern.compile("spark\\.(merge-into|update|delete)\\.");
@@ -180,7 +184,7 @@ final class UnseenRows {
       return refuseAfter(sequenceOf(stated), _ -> true, snapshot);
     }
     if (snapshot.parentId() == null && summary(snapshot).get(TRINO_QUERY) instanceof String id) {
-      return checkTrinosReplacement(id, snapshot);
+      return listedMs(snapshot).thenApply(ms -> checkTrinosReplacement(id, snapshot, ms));
     }
     Application scans =
         head.hold().applications().of(snapshot, context.loop().wallMs()).orElse(null);
@@ -216,28 +220,47 @@ final class UnseenRows {
         : checkDelete(load.sequence(), snapshot);
   }
 
+  /** The store dates a snapshot's manifest list, which is put just before the engine dates that. */
+  private CompletableFuture<Long> listedMs(Snapshot snapshot) {
+    String key = context.storage().key(snapshot.manifestListLocation()).orElseThrow();
+    return context
+        .storage()
+        .listPage(key, "")
+        .thenApply(
+            page ->
+                page.stream()
+                    .filter(one -> one.key().equals(key))
+                    .mapToLong(Listed::modifiedMs)
+                    .findAny()
+                    .orElse(0));
+  }
+
   /**
    * Trino reads nothing before it has the statement, and numbers a replacement as it begins to run
    * it. The time covers the wait in its queue, and the number holds whatever its clock says. The
-   * snapshot is dated by that clock too, which shows by how much it is at least ahead.
+   * snapshot is dated by that clock too, after its list was stored and before now. That shows by
+   * how much the clock is ahead at most, and at least.
    */
-  private CompletableFuture<Verdict> checkTrinosReplacement(String queryId, Snapshot snapshot) {
-    long aheadMs = Math.max(0, snapshot.timestampMillis() - context.loop().wallMs());
-    long receivedMs = receivedByTrino(queryId) - aheadMs;
+  private Verdict checkTrinosReplacement(String queryId, Snapshot snapshot, long listedMs) {
+    long leastAheadMs = Math.max(0, snapshot.timestampMillis() - context.loop().wallMs());
+    long mostAheadMs = Math.max(leastAheadMs, snapshot.timestampMillis() - listedMs);
+    long receivedMs = receivedByTrino(queryId);
     long numbered = snapshot.sequenceNumber() - 1;
-    long read = Math.min(numbered, VersionTimes.sequenceAt(metadata, receivedMs));
+    long read = Math.min(numbered, VersionTimes.sequenceAt(metadata, receivedMs - mostAheadMs));
     // Its previous statement may have ended in the same second, and is dated by the same clock.
-    long ownMs = receivedMs + TRINO_TICK_MS + Math.min(aheadMs, OutsideCommit.CLOCK_ERROR_MS);
+    long aheadMs = Math.max(leastAheadMs, mostAheadMs - LISTED_ERROR_MS);
+    long ownMs =
+        receivedMs - aheadMs + TRINO_TICK_MS + Math.min(aheadMs, OutsideCommit.CLOCK_ERROR_MS);
     long ownRead = Math.min(numbered, VersionTimes.sequenceAt(metadata, ownMs));
     Predicate<Snap> counts = one -> one.sequence() > ownRead || !hasSameWriter(one, snapshot);
     if (hasArrived(Math.max(seenByAll, read), counts)) {
       // Trino would repeat the commit after a conflict, and its date would then hide the error.
       throw new FirthException(
           ErrorCode.INVALID,
-          "This statement would remove rows of %s that may have arrived while it ran, or in the second before. Run it again"
+          "This statement would remove rows of %s that may have arrived while it ran, or just before. Run it again"
               .formatted(table.ref().name()));
     }
-    return completedFuture(Verdict.COMMIT);
+    return Verdict.COMMIT;
   }
 
   private static long receivedByTrino(String queryId) {
