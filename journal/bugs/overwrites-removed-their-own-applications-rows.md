@@ -30,7 +30,7 @@ We considered using Trino's scan reports, which need no clock. They name no stat
 
 ## What remains
 
-Each had a test that was expected to fail. [The next entry](overwrites-that-cannot-be-told-apart.md) mends part of the first two.
+Each had a test that was expected to fail. [The next entry](overwrites-that-cannot-be-told-apart.md) mends the delayed commit, and shows why the rest stays.
 
 | Case | Why | Test |
 |---|---|---|

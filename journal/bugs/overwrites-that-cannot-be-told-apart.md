@@ -1,6 +1,6 @@
-# What was left of the wrong overwrites: two fixes, and why the rest cannot be told apart
+# What was left of the wrong overwrites: one fix, one that failed, and why the rest cannot be told apart
 
-**Found by** [the check of the guard on overwrites](overwrites-removed-their-own-applications-rows.md), which left them open. This time a relay recorded every request of Spark 4.1.2 with Iceberg 1.12.0, with its headers and body. It ran `DESCRIBE`, `TRUNCATE`, `DELETE`, `EXPLAIN DELETE`, a query and empty overwrites, with the cache on and off, on a table with partitions and one without. We had hoped for a field or a header that earlier comparisons had masked. There was none, but there was a count.
+**Found by** [the check of the guard on overwrites](overwrites-removed-their-own-applications-rows.md), which left them open. This time a relay recorded every request of Spark 4.1.2 with Iceberg 1.12.0, with its headers and body. It ran `DESCRIBE`, `TRUNCATE`, `DELETE`, `EXPLAIN DELETE`, a query and empty overwrites, with the cache on and off, on a table with partitions and one without. We had hoped for a field or a header that earlier comparisons had masked. There was none.
 
 Below, *load* gives a new token, and the other requests carry it. A *search* is the report of a scan for whole files, and a *scan* that of a query. A *delete* is a refresh of the table, and then a commit with the operation `delete`. Its summary and requirements are the same for every statement.
 
@@ -10,19 +10,19 @@ Below, *load* gives a new token, and the other requests carry it. A *search* is 
 | A query | Load, scan |
 | `TRUNCATE` or `DELETE` of partitions | Load, delete |
 | Any other `TRUNCATE` or `DELETE` of whole files | Load, search, delete |
-| `EXPLAIN DELETE` | Load, search, **search** |
+| `EXPLAIN DELETE`, or a rewrite with nothing to do | Load, search |
 | An overwrite by an empty frame | Load, delete |
 | An empty overwrite that reads its own table | Load, scan, delete |
 
 With the cache on, a statement leaves out its load if it has one. With it off, some load twice, and use one of the two.
 
-## Fixed: an empty overwrite after `EXPLAIN DELETE`
+## Failed: counting the searches
 
-A delete searches once, and `EXPLAIN` twice. So in an application that has read rows, a second search through a load with no commit between counts as a query, and ends what the first vouched for. A third one is a real delete's again.
+In the first recording, `EXPLAIN DELETE` searched twice, where a delete searches once. So we built this rule: in an application that has read rows, a second search through a load with no commit between counts as a query. Its unit tests passed.
 
-A first draft did so in every application. `TRUNCATE` after a rewrite with nothing to do would then have lost its evidence, and left the rows of the last seconds. An application that has read nothing has no frame, so it is spared.
+On real Spark the row was still lost. That recording had no `WHERE`, and a table without streams. With a condition, on a streaming table, `EXPLAIN` searches once. The rule would have closed one form of the statement and added refusals, so the next commit took it out again.
 
-**Cost.** With the cache on, after a query and one search that committed nothing, a `DELETE` of newer whole files is refused once. Its next try passes if no rows have come since its load. The same can follow a report that is recorded twice.
+A search's report does have its condition, but with each value masked, as `(1-digit-int)`. So it cannot be checked against the files that the commit removes, and a rewrite's condition is `true`, like that of a `TRUNCATE`.
 
 ## Fixed: Trino's fast clock and a slow commit
 
@@ -38,7 +38,7 @@ In each row both sides send the same requests, in the same order, with the same 
 |---|---|---|
 | A query whose report is lost, new rows, and an overwrite by its frame | `DESCRIBE`, new rows, and an overwrite from another table | Load, rows, load, commit |
 | The same, with the query through a catalog without `admin` | Somebody else's query, new rows, and that overwrite | The same, and the first load is another caller's |
-| A query, new rows, a rewrite with nothing to do, and an overwrite by the empty frame | A query, new rows, and `TRUNCATE` | Load, scan, rows, load, search, delete |
+| A query, new rows, `EXPLAIN DELETE` or a rewrite with nothing to do, and an overwrite by the empty frame | A query, new rows, and that `DELETE`, or `TRUNCATE` | Load, scan, rows, load, search, delete |
 | With the cache: `DESCRIBE`, new rows, and a `TRUNCATE` of partitions, which leaves them | A plain `TRUNCATE` of a busy table, with rows between its load and its refresh | Load, rows, delete |
 | Trino's clock was a minute ahead at its start and has been set right, and rows come while a replacement is queued | A replacement that was received a minute later | The same query ID, load, date and commit |
 
@@ -61,4 +61,4 @@ We found none that can go without a loss.
 
 New tables could be spared the second, if their first schema had the ID 1. That helps no table that exists, and every client would see the odd number. Not built.
 
-**Tests.** `EngineOverwritesTest.anExplainedDeleteDoesNotVouchForAFrameOfAnEarlierLoad` and all five cases of `OverwritesOfImportsTest.norIfItsCommitIsAlsoDelayed` failed before. The open cases are expected to fail in those two classes.
+**Tests.** All five cases of `OverwritesOfImportsTest.norIfItsCommitIsAlsoDelayed` failed before. The open cases are expected to fail there and in `EngineOverwritesTest`.

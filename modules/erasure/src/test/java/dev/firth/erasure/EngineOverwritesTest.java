@@ -284,42 +284,11 @@ class EngineOverwritesTest {
     assertThat(table.numbers()).isEmpty();
   }
 
-  /** Each EXPLAIN DELETE searches twice. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void anExplainedDeleteDoesNotVouchForAFrameOfAnEarlierLoad(int explained) {
-    flush(10);
-    engine.load().reportQuery("job", 1);
-    flush(11);
-    Engine cached = engine.load();
-    IntStream.range(0, 2 * explained).forEach(_ -> cached.reportFileMatch("job"));
-
-    assertThatThrownBy(truncation(cached)::commit).hasMessageContaining(UNSEEN);
-    assertThat(engine.numbers()).containsExactly(10, 11);
-
-    cached.reportFileMatch("job");
-    truncation(cached).commit();
-    assertThat(engine.numbers()).isEmpty();
-  }
-
-  @Test
-  void aDeleteThatWasExplainedTakesEffectAtItsCommitIfNothingWasRead() {
-    flush(10);
-    Engine cached = engine.load();
-    cached.reportFileMatch("job");
-    flush(11);
-    cached.reportFileMatch("job");
-
-    truncation(cached).commit();
-
-    assertThat(engine.numbers()).isEmpty();
-  }
-
   @Test
   @ExpectedToFail(
       value = "A query, a new load and a TRUNCATE send the same requests",
       withExceptions = AssertionError.class)
-  void norDoesTheSearchOfARewriteWithNothingToDo() {
+  void aSearchForWholeFilesDoesNotVouchForAFrameOfAnEarlierLoad() {
     flush(10);
     engine.load().reportQuery("job", 1);
     flush(11);

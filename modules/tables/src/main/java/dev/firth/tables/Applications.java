@@ -70,14 +70,11 @@ public record Applications(@JsonValue List<Application> all) {
       if (held.size() > MAX_LOADS) {
         held.remove(Collections.min(held.entrySet(), Map.Entry.comparingByValue()).getKey());
       }
-      // A delete searches once, and commits. EXPLAIN searches twice, and is a query like any other.
-      boolean again = scan.load() != null && deleters.contains(scan.load()) && !readers.isEmpty();
-      String reader = scan.reader() == null && again ? scan.load() : scan.reader();
       return new Application(
           id,
           Math.min(oldest, scan.sequence()),
-          plus(readers, reader),
-          reader == null
+          plus(readers, scan.reader()),
+          scan.reader() == null
               ? plus(deleters, scan.load())
               : scan.holdMs() > 0 ? deleters : minus(deleters, scan.load()),
           held,
