@@ -11,6 +11,11 @@ public final class UnaskedWindow {
   /** A few small writes. Thousands of senders may use it at once, before any hears of trouble. */
   private static final long LEAST_COST = 4 * Ask.LEAST_COST;
 
+  /**
+   * What is not in use fades over about so many acks, as a gateway's writes differ much in size.
+   */
+  private static final int FADING_ACKS = 8;
+
   private long limit = LEAST_COST;
   private long out;
 
@@ -28,7 +33,8 @@ public final class UnaskedWindow {
 
   /** Takes an answer, or the loss of one. Only an ack from a calm bucket keeps the window open. */
   public void ended(long cost, boolean calm) {
-    limit = calm ? Math.max(LEAST_COST, Math.min(limit + cost, 2 * out)) : LEAST_COST;
+    long needed = Math.max(2 * out, limit - limit / FADING_ACKS);
+    limit = calm ? Math.max(LEAST_COST, Math.min(limit + cost, needed)) : LEAST_COST;
     out -= cost;
   }
 }

@@ -2,6 +2,8 @@ package dev.firth.client.stream;
 
 import dev.firth.client.route.Route;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Timeouts;
+import dev.firth.wire.UnaskedWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * are held until the lanes are empty.
  */
 final class TableLanes {
+  /** After so long a pause, what the coordinator could take is no longer known. */
+  private static final long WINDOW_KEPT_MS = Timeouts.HANDOFF_MS;
+
   /** What the session keeps it under. */
   final Object key;
 
@@ -45,6 +50,11 @@ final class TableLanes {
   private int spread;
 
   private @Nullable Route coordinator;
+
+  /** It outlasts a lane, which a gateway empties between most of its writes. */
+  private UnaskedWindow spreadWindow = new UnaskedWindow();
+
+  private long lastSpreadMs;
 
   TableLanes(Object key) {
     this.key = key;
@@ -104,10 +114,14 @@ final class TableLanes {
     if (isSpread) {
       coordinator = coordinator == null ? route : coordinator;
       route = coordinator;
+      if (lanes.isEmpty() && write.submittedAtMs - lastSpreadMs > WINDOW_KEPT_MS) {
+        spreadWindow = new UnaskedWindow();
+      }
+      lastSpreadMs = write.submittedAtMs;
     }
     BucketQueue lane = lanes.get(route);
     if (lane == null) {
-      lane = new BucketQueue(this, route, isSpread);
+      lane = new BucketQueue(this, route, isSpread, isSpread ? spreadWindow : new UnaskedWindow());
       lane.crowded = !crowded.isEmpty() && crowded.remove(route);
       lanes.put(route, lane);
     }
@@ -149,6 +163,7 @@ final class TableLanes {
       lane.abandon();
     }
     lanes.clear();
+    spreadWindow = new UnaskedWindow();
     held.clear();
     spread = 0;
     all.sort(Comparator.comparingLong(Write::number));

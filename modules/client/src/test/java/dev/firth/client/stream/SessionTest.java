@@ -95,6 +95,36 @@ class SessionTest {
   }
 
   @Test
+  void aSenderThatWritesSeldomDoesNotLinger() {
+    FakeLink link = connectedTo(A, B);
+    write(route, 100);
+    link.answerLast(new Answer.Ack(0, 1, 0, 1, false, A, false, false, 300));
+    int before = link.sent.size();
+    net.advance(700);
+
+    write(route, 100);
+
+    assertThat(link.sent).hasSize(before + 1);
+  }
+
+  @Test
+  void aGatewayAsksOnlyUntilLargeWritesHaveBeenTakenAndAgainAfterAPause() {
+    FakeLink link = connectedTo(A, B);
+    List<Boolean> asked = new ArrayList<>();
+    for (int pauseS : List.of(1, 1, 1, 1, 60)) {
+      net.advance(pauseS * 1_000L);
+      write(route, Payload.SPREAD, asked.size() == 2 ? 200_000 : 3_000_000);
+      asked.add(link.last() instanceof Ask);
+      if (link.last() instanceof Ask ask) {
+        link.answerLast(new Answer.Grant(ask.bytes(), A));
+      }
+      link.answerLast(ack(A, false));
+    }
+
+    assertThat(asked).containsExactly(true, false, false, false, true);
+  }
+
+  @Test
   void aDeclinedOptionalConnectionIsNotSoonTriedAgainAndItsNodeIsNotShunned() {
     FakeLink home = connectedTo(A, B);
     net.reachable = A::equals;
@@ -330,10 +360,14 @@ class SessionTest {
   }
 
   private void write(Route to, int bytes) {
+    write(to, 64, bytes);
+  }
+
+  private void write(Route to, int buckets, int bytes) {
     Write write =
         new Write(
             "w:" + ++written,
-            new Payload(to, 64, 1, ByteBuffer.allocate(bytes)),
+            new Payload(to, buckets, 1, ByteBuffer.allocate(bytes)),
             new Write.Listener() {
               @Override
               public void acknowledged(Write done, List<Answer.Ack> acks) {
