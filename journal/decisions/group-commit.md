@@ -1,6 +1,6 @@
 # Segments and bundles gather while the one before is on its way
 
-This replaces the log's pace in [the puts of a large cluster](puts-of-a-large-cluster.md), and [the budget of calls for bundles](pace-of-bundles.md).
+The pace of bundles here has been replaced by [a common beat](bundles-on-a-common-beat.md). This replaces the log's pace in [the puts of a large cluster](puts-of-a-large-cluster.md), and [the budget of calls for bundles](pace-of-bundles.md).
 
 ## The problem
 

@@ -132,7 +132,7 @@ final class CoordinatorStoriesTest {
   }
 
   @Stories
-  void aSteadyGatewayMakesAboutOneBundleForEachTwoTrips(long seed) {
+  void aSteadyGatewayMakesAboutOneBundleForEachBeat(long seed) {
     Story story = new Story(seed, BUCKETS);
     story.rig.store().setLatency(180, 200);
     List<Stream> gateway = streams(story);
@@ -147,7 +147,7 @@ final class CoordinatorStoriesTest {
     story.world.run(1_000);
 
     assertThat(writes).allMatch(Write::acknowledged);
-    assertThat(story.total("bundles") - before).isBetween(8L, 20L);
+    assertThat(story.total("bundles") - before).isBetween(60L, 70L);
     story.end();
   }
 

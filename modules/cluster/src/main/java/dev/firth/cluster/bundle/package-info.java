@@ -1,6 +1,6 @@
 /**
  * Two-phase commit for writes whose rows and home span several buckets. A {@code Coordinator} packs
- * the writes that wait with it into a bundle, at most one for each segment of its log:
+ * the writes that wait with it into a bundle, at most one for each beat of the logs:
  *
  * <ol>
  *   <li><b>Propose.</b> It names the writes to their owners, without rows. They answer from memory:

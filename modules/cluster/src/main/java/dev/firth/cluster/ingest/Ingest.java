@@ -41,6 +41,7 @@ public final class Ingest {
   private final WriteIds ids;
   private final LogWriter log;
   private final Admission admission;
+  private final PartGathering gathering;
   private final Gate sorts = MapOrder.newGate();
 
   /**
@@ -71,6 +72,7 @@ public final class Ingest {
     this.ids = ids;
     this.log = new LogWriter(context, heartbeatsLand, this::durable);
     this.admission = new Admission(context, log);
+    this.gathering = new PartGathering(context.loop(), log);
     this.taken = new Tickets(context);
     this.participant = new Participant(context, log);
     this.coordinators = coordinators;
@@ -118,6 +120,7 @@ public final class Ingest {
                                 known,
                                 log,
                                 admission,
+                                gathering,
                                 new MapOrder(sorts),
                                 taken,
                                 coordinators,

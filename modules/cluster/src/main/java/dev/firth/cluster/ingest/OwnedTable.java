@@ -95,6 +95,7 @@ public final class OwnedTable implements KnownTable.Owner {
       KnownTable known,
       LogWriter log,
       Admission admission,
+      PartGathering gathering,
       MapOrder maps,
       Tickets tickets,
       Function<OwnedTable, Coordination> coordinators,
@@ -112,7 +113,7 @@ public final class OwnedTable implements KnownTable.Owner {
     this.spentEpochs = new long[known.buckets()];
 
     this.settlement = new Settlement(this);
-    this.reservations = new Reservations(this);
+    this.reservations = new Reservations(this, gathering);
     this.coordination = coordinators.apply(this);
     known.ownedBy(this);
   }
@@ -144,6 +145,16 @@ public final class OwnedTable implements KnownTable.Owner {
 
   public List<OwnedBucket> buckets() {
     return Arrays.stream(buckets).filter(Objects::nonNull).toList();
+  }
+
+  /** Whether this node has all its buckets. */
+  public boolean isWhole() {
+    return Arrays.stream(buckets).allMatch(Objects::nonNull);
+  }
+
+  /** See {@link Backlog#lingerMs}. */
+  public int lingerMs() {
+    return admission.backlog().lingerMs();
   }
 
   @Nullable OwnedBucket bucket(int number) {
@@ -338,7 +349,7 @@ public final class OwnedTable implements KnownTable.Owner {
   public Answer.Ack acknowledge(Share share, List<Answer.Ack> parts) {
     OwnedBucket bucket = bucket(share.bucket());
     boolean crowded = coordination.isBackedUp() || (bucket != null && bucket.isCrowded());
-    int lingerMs = admission.backlog().lingerMs();
+    int lingerMs = lingerMs();
     Answer.Ack first = parts.getFirst();
     String url = context.self().url();
     if (!share.spread()) {

@@ -92,7 +92,7 @@ class LogTest {
     log.setPace(64, false);
     store.hold(key(0));
 
-    assertThat(segmentsIn2400Ms(400_000)).isBetween(19L, 21L);
+    assertThat(segmentsIn2400Ms(200_000)).isBetween(19L, 21L);
   }
 
   @Test

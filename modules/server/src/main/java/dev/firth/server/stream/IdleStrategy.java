@@ -2,6 +2,7 @@ package dev.firth.server.stream;
 
 import dev.firth.cluster.Writes;
 import dev.firth.runtime.Loop;
+import dev.firth.wire.Timeouts;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,11 @@ final class IdleStrategy {
   /** With no more than this left, another turn would add little to the segment. */
   private static final long LAST_TURN_MS = 10;
 
+  /** Beside gateways, whose parts close segments at times that cannot be foreseen. */
+  static final long BESIDE_GATEWAYS_MS = Writes.SEGMENT_MS / 4;
+
   private final Loop loop;
+  private long gatewaysUntilMs = Long.MIN_VALUE;
   private volatile long segmentMs = Long.MIN_VALUE / 2;
   private volatile @Nullable Thread sleeper;
 
@@ -37,7 +42,13 @@ final class IdleStrategy {
     if (leftMs <= LAST_TURN_MS) {
       leftMs += Writes.SEGMENT_MS;
     }
-    return bulk || leftMs <= LAST_TURN_MS ? SHORT_MS : leftMs * 3 / 4;
+    long ms = bulk || leftMs <= LAST_TURN_MS ? SHORT_MS : leftMs * 3 / 4;
+    return loop.nowMs() < gatewaysUntilMs ? Math.min(ms, BESIDE_GATEWAYS_MS) : ms;
+  }
+
+  /** Notes that this thread has read a write of many keys. */
+  void gatewayWrote() {
+    gatewaysUntilMs = loop.nowMs() + Timeouts.OVERDUE_MS;
   }
 
   /** Runs {@code chores} at the start, and each time that it is woken, and then sleeps on. */

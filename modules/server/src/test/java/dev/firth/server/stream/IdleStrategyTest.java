@@ -38,6 +38,18 @@ class IdleStrategyTest {
   }
 
   @Test
+  void napsAreShorterOnlyWhileGatewaysWrite() {
+    naps.gatewayWrote();
+    naps.aimAt(loop.nowMs() + SEGMENT_MS);
+    assertThat(naps.lengthMs(false)).isEqualTo(IdleStrategy.BESIDE_GATEWAYS_MS);
+
+    loop.advance(2_000);
+    naps.aimAt(loop.nowMs() + SEGMENT_MS);
+
+    assertThat(naps.lengthMs(false)).isGreaterThan(SEGMENT_MS / 2);
+  }
+
+  @Test
   void fastConnectionMeansShortNaps() {
     naps.aimAt(loop.nowMs() + SEGMENT_MS);
 
