@@ -54,8 +54,8 @@ public interface Writes {
 
   /**
    * Takes a request, already checked against its table, to its owner: here or elsewhere. It waits
-   * out a handoff, within limits of time and memory. Direct rows need stay valid only during the
-   * call; heap rows must never change. The callback runs once, on the loop.
+   * out a handoff, within limits of time and memory. Direct or leased rows need stay valid only
+   * during the call; other rows must never change. The callback runs once, on the loop.
    */
   void submit(Request request, Consumer<Answer> callback);
 

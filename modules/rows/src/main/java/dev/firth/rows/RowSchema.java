@@ -216,7 +216,7 @@ public final class RowSchema {
    * also be within the {@link PartitionLimits}.
    */
   public void check(ByteBuffer rows, int rowCount, int bucket) {
-    check(rows, rowCount, bucket, true);
+    check(rows, rowCount, bucket, buckets > 1 || bucket != 0);
   }
 
   private void check(ByteBuffer rows, int rowCount, int bucket, boolean hashKeys) {

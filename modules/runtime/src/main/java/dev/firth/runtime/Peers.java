@@ -7,6 +7,7 @@ import dev.firth.wire.Request;
 import dev.firth.wire.Timeouts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,7 +25,7 @@ public interface Peers {
 
   /**
    * As {@link #call}, on a connection apart, so that no other call queues behind its rows. The
-   * request lies on the heap, and need not be released.
+   * request must stay valid until the call ends, and need not be released.
    */
   default CompletableFuture<byte[]> callWithRows(
       String url, String operation, ByteBuf request, long timeoutMs) {
@@ -39,6 +40,15 @@ public interface Peers {
 
   /** Registers the handler of an operation, replacing any other. It runs on the loop. */
   void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler);
+
+  /**
+   * As {@link #serve}, for requests that are not worth copying: the handler retains one that it
+   * needs after the call.
+   */
+  default void serveWithRows(
+      String operation, Function<ByteBuf, CompletableFuture<byte[]>> handler) {
+    serve(operation, request -> handler.apply(Unpooled.wrappedBuffer(request)));
+  }
 
   /** As {@link #serve}, for a request and an answer in JSON. */
   default <A> void serveJson(

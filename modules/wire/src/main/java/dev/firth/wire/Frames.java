@@ -152,10 +152,6 @@ public final class Frames {
     return kind == SPREAD_SHARE || kind == GRANTED_SPREAD_SHARE;
   }
 
-  public static boolean isSpreadShare(byte type) {
-    return isSpread(type & ~SAYS_ANY);
-  }
-
   public static boolean isShare(byte type) {
     int kind = type & ~SAYS_ANY;
     return kind == SHARE || kind == TICKETED_SHARE || kind == GRANTED_SHARE || isSpread(kind);
@@ -274,7 +270,8 @@ public final class Frames {
         basis,
         isSpread(kind),
         digest,
-        batch);
+        batch,
+        Lease.NONE);
   }
 
   private static ProducerBatch getBatch(ByteBuffer frame) {

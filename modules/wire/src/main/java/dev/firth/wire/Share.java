@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
  * @param digest the hash of a {@linkplain ProducerIds#isSequenced producer's} records as they were
  *     sent, which tells a retry whatever the schema. It is 0 for any other write.
  * @param batch the rest of what is known of such a producer's batch
+ * @param lease by which the rows can be kept beyond the call that lends them
  */
 public record Share(
     TableRef table,
@@ -29,7 +30,8 @@ public record Share(
     Basis basis,
     boolean spread,
     long digest,
-    ProducerBatch batch)
+    ProducerBatch batch,
+    Lease lease)
     implements Request {
 
   /** A write whose retries are told by its rows. */
@@ -56,7 +58,8 @@ public record Share(
         basis,
         spread,
         0,
-        ProducerBatch.NONE);
+        ProducerBatch.NONE,
+        Lease.NONE);
   }
 
   /** A write of one bucket that names no revision of its table. */
@@ -73,13 +76,26 @@ public record Share(
 
   public Share on(Basis other) {
     return new Share(
-        table, bucket, id, place, schemaId, rowCount, rows, granted, other, spread, digest, batch);
+        table, bucket, id, place, schemaId, rowCount, rows, granted, other, spread, digest, batch,
+        lease);
   }
 
   /** The same rows, in other bytes. */
   public Share with(ByteBuffer other) {
     return new Share(
-        table, bucket, id, place, schemaId, rowCount, other, granted, basis, spread, digest, batch);
+        table,
+        bucket,
+        id,
+        place,
+        schemaId,
+        rowCount,
+        other,
+        granted,
+        basis,
+        spread,
+        digest,
+        batch,
+        Lease.NONE);
   }
 
   /** Those of the write's rows that fall in one bucket. */
@@ -90,33 +106,48 @@ public record Share(
 
   public Share asGranted() {
     return new Share(
-        table, bucket, id, place, schemaId, rowCount, rows, true, basis, spread, digest, batch);
+        table, bucket, id, place, schemaId, rowCount, rows, true, basis, spread, digest, batch,
+        lease);
   }
 
   public Share asSpread() {
-    return new Share(table, bucket, id, place, schemaId, rowCount, rows, granted, basis, true);
+    return new Share(table, bucket, id, place, schemaId, rowCount, rows, granted, basis, true)
+        .leased(lease);
   }
 
   public Share at(Place other) {
     return new Share(
-        table, bucket, id, other, schemaId, rowCount, rows, granted, basis, spread, digest, batch);
+        table, bucket, id, other, schemaId, rowCount, rows, granted, basis, spread, digest, batch,
+        lease);
   }
 
   /** The same rows as a producer's batch with this ID and digest. */
   public Share named(String itsId, long itsDigest) {
     return new Share(
         table, bucket, itsId, place, schemaId, rowCount, rows, granted, basis, spread, itsDigest,
-        batch);
+        batch, lease);
   }
 
   public Share withBatch(ProducerBatch other) {
     return new Share(
-        table, bucket, id, place, schemaId, rowCount, rows, granted, basis, spread, digest, other);
+        table, bucket, id, place, schemaId, rowCount, rows, granted, basis, spread, digest, other,
+        lease);
+  }
+
+  public Share leased(Lease other) {
+    return new Share(
+        table, bucket, id, place, schemaId, rowCount, rows, granted, basis, spread, digest, batch,
+        other);
+  }
+
+  /** This share with rows that stay valid for as long as its lease is retained. */
+  public Share retainable() {
+    return lease == Lease.NONE ? detached() : this;
   }
 
   /** This share with rows that outlive the network buffer it was read from. */
   public Share detached() {
-    if (!rows.isDirect()) {
+    if (!rows.isDirect() && lease == Lease.NONE) {
       return this;
     }
     byte[] copy = new byte[rows.remaining()];

@@ -13,6 +13,7 @@ import dev.firth.cluster.ingest.BundlePart;
 import dev.firth.cluster.ingest.Promise;
 import dev.firth.cluster.ingest.Proposal;
 import dev.firth.rows.BucketRows;
+import dev.firth.runtime.BufferLease;
 import dev.firth.runtime.Json;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Basis;
@@ -59,17 +60,17 @@ final class MessageCodec {
     return Unpooled.wrappedBuffer(all);
   }
 
-  static Parcel parcel(byte[] bytes) {
-    ByteBuffer in = ByteBuffer.wrap(bytes);
-    Envelope envelope = new Envelope(text(in), text(in), in.getLong(), request(in));
-    int count = in.getInt();
+  /** Its rows are views of the buffer, apart from those that span several of its components. */
+  static Parcel parcel(ByteBuf in) {
+    Envelope envelope = new Envelope(text(in), text(in), in.readLong(), request(in));
+    int count = in.readInt();
     List<BucketRows> rows = new ArrayList<>();
-    int at = in.position() + 3 * count * Integer.BYTES;
+    int at = in.readerIndex() + 3 * count * Integer.BYTES;
     while (rows.size() < count) {
-      rows.add(new BucketRows(in.getInt(), in.getInt(), in.slice(at, in.getInt())));
+      rows.add(new BucketRows(in.readInt(), in.readInt(), in.nioBuffer(at, in.readInt())));
       at += rows.getLast().bytes().remaining();
     }
-    return new Parcel(envelope, rows);
+    return new Parcel(envelope, rows, new BufferLease(in));
   }
 
   static byte[] encode(Reply reply) {
@@ -81,9 +82,9 @@ final class MessageCodec {
   }
 
   static Reply reply(byte[] bytes) {
-    ByteBuffer all = ByteBuffer.wrap(bytes);
+    ByteBuf all = Unpooled.wrappedBuffer(bytes);
     return new Reply(
-        STATUSES.get(all.get()),
+        STATUSES.get(all.readByte()),
         optional(all, MessageCodec::promise),
         optional(all, in -> new BundlePart.Placed(longs(in), longs(in))),
         optional(all, in -> Json.read(bytes(in), Fenced.class)));
@@ -97,9 +98,9 @@ final class MessageCodec {
     putOptional(out, request.part(), MessageCodec::putPart);
   }
 
-  private static Request request(ByteBuffer in) {
+  private static Request request(ByteBuf in) {
     return new Request(
-        VERBS.get(in.get()),
+        VERBS.get(in.readByte()),
         text(in),
         longs(in),
         optional(in, MessageCodec::table),
@@ -114,8 +115,8 @@ final class MessageCodec {
     putText(out, table.name().name());
   }
 
-  private static TableRef table(ByteBuffer in) {
-    return new TableRef(new UUID(in.getLong(), in.getLong()), new TableName(text(in), text(in)));
+  private static TableRef table(ByteBuf in) {
+    return new TableRef(new UUID(in.readLong(), in.readLong()), new TableName(text(in), text(in)));
   }
 
   private static void putProposal(ByteBuf out, Proposal proposal) {
@@ -127,12 +128,12 @@ final class MessageCodec {
     putList(out, proposal.writes(), MessageCodec::putProposedWrite);
   }
 
-  private static Proposal proposal(ByteBuffer in) {
+  private static Proposal proposal(ByteBuf in) {
     return new Proposal(
-        in.getLong(),
-        in.getInt(),
-        in.getLong(),
-        in.getLong(),
+        in.readLong(),
+        in.readInt(),
+        in.readLong(),
+        in.readLong(),
         flag(in),
         list(in, MessageCodec::proposedWrite));
   }
@@ -144,9 +145,9 @@ final class MessageCodec {
     out.writeInt(write.home()).writeBoolean(write.repeat()).writeBoolean(write.lookAhead());
   }
 
-  private static Proposal.Write proposedWrite(ByteBuffer in) {
+  private static Proposal.Write proposedWrite(ByteBuf in) {
     return new Proposal.Write(
-        text(in), basis(in), list(in, ByteBuffer::getInt), in.getInt(), flag(in), flag(in));
+        text(in), basis(in), list(in, ByteBuf::readInt), in.readInt(), flag(in), flag(in));
   }
 
   private static void putPart(ByteBuf out, BundlePart part) {
@@ -154,9 +155,9 @@ final class MessageCodec {
     putList(out.writeBoolean(part.tentative()), part.writes(), MessageCodec::putLoggedWrite);
   }
 
-  private static BundlePart part(ByteBuffer in) {
+  private static BundlePart part(ByteBuf in) {
     return new BundlePart(
-        in.getLong(), in.getLong(), in.getLong(), flag(in), list(in, MessageCodec::loggedWrite));
+        in.readLong(), in.readLong(), in.readLong(), flag(in), list(in, MessageCodec::loggedWrite));
   }
 
   private static void putLoggedWrite(ByteBuf out, BundlePart.Write write) {
@@ -166,9 +167,9 @@ final class MessageCodec {
     out.writeInt(write.pieces());
   }
 
-  private static BundlePart.Write loggedWrite(ByteBuffer in) {
+  private static BundlePart.Write loggedWrite(ByteBuf in) {
     return new BundlePart.Write(
-        text(in), in.getLong(), in.getLong(), in.getInt(), basis(in), in.getInt());
+        text(in), in.readLong(), in.readLong(), in.readInt(), basis(in), in.readInt());
   }
 
   private static void putBasis(ByteBuf out, Basis basis) {
@@ -176,8 +177,8 @@ final class MessageCodec {
     out.writeByte(CLAIMS.indexOf(basis.claim())).writeInt(basis.schemaChecksum());
   }
 
-  private static Basis basis(ByteBuffer in) {
-    return new Basis(in.getInt(), in.getInt(), CLAIMS.get(in.get()), in.getInt());
+  private static Basis basis(ByteBuf in) {
+    return new Basis(in.readInt(), in.readInt(), CLAIMS.get(in.readByte()), in.readInt());
   }
 
   private static void putPromise(ByteBuf out, Promise promise) {
@@ -188,13 +189,13 @@ final class MessageCodec {
     putList(out, promise.findings(), MessageCodec::putFinding);
   }
 
-  private static Promise promise(ByteBuffer all) {
+  private static Promise promise(ByteBuf all) {
     return new Promise(
-        all.getLong(),
-        all.getLong(),
+        all.readLong(),
+        all.readLong(),
         flag(all),
         flag(all),
-        list(all, ByteBuffer::getInt),
+        list(all, ByteBuf::readInt),
         optional(all, in -> Json.read(bytes(in), Answer.Refusal.class)),
         list(all, MessageCodec::finding));
   }
@@ -203,9 +204,9 @@ final class MessageCodec {
     putList(out.writeByte(STATES.indexOf(finding.state())), finding.seen(), MessageCodec::putJson);
   }
 
-  private static Promise.Finding finding(ByteBuffer all) {
+  private static Promise.Finding finding(ByteBuf all) {
     return new Promise.Finding(
-        STATES.get(all.get()), list(all, in -> Json.read(bytes(in), Promise.Seen.class)));
+        STATES.get(all.readByte()), list(all, in -> Json.read(bytes(in), Promise.Seen.class)));
   }
 
   private static void putPlaced(ByteBuf out, BundlePart.Placed placed) {
@@ -213,8 +214,8 @@ final class MessageCodec {
     putList(out, placed.offsets(), ByteBuf::writeLong);
   }
 
-  private static List<Long> longs(ByteBuffer in) {
-    return list(in, ByteBuffer::getLong);
+  private static List<Long> longs(ByteBuf in) {
+    return list(in, ByteBuf::readLong);
   }
 
   private static <T> void putList(ByteBuf out, List<T> items, BiConsumer<ByteBuf, T> put) {
@@ -224,9 +225,9 @@ final class MessageCodec {
     }
   }
 
-  private static <T> List<T> list(ByteBuffer in, Function<ByteBuffer, T> get) {
+  private static <T> List<T> list(ByteBuf in, Function<ByteBuf, T> get) {
     List<T> items = new ArrayList<>();
-    for (int left = in.getInt(); left > 0; left--) {
+    for (int left = in.readInt(); left > 0; left--) {
       items.add(get.apply(in));
     }
     return items;
@@ -239,12 +240,12 @@ final class MessageCodec {
     }
   }
 
-  private static <T> @Nullable T optional(ByteBuffer in, Function<ByteBuffer, T> get) {
+  private static <T> @Nullable T optional(ByteBuf in, Function<ByteBuf, T> get) {
     return flag(in) ? get.apply(in) : null;
   }
 
-  private static boolean flag(ByteBuffer in) {
-    return in.get() != 0;
+  private static boolean flag(ByteBuf in) {
+    return in.readByte() != 0;
   }
 
   private static void putJson(ByteBuf out, Object value) {
@@ -255,7 +256,7 @@ final class MessageCodec {
     putBytes(out, text.getBytes(UTF_8));
   }
 
-  private static String text(ByteBuffer in) {
+  private static String text(ByteBuf in) {
     return new String(bytes(in), UTF_8);
   }
 
@@ -263,9 +264,9 @@ final class MessageCodec {
     out.writeInt(bytes.length).writeBytes(bytes);
   }
 
-  private static byte[] bytes(ByteBuffer in) {
-    byte[] bytes = new byte[in.getInt()];
-    in.get(bytes);
+  private static byte[] bytes(ByteBuf in) {
+    byte[] bytes = new byte[in.readInt()];
+    in.readBytes(bytes);
     return bytes;
   }
 }

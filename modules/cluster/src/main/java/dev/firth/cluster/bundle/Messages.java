@@ -5,6 +5,7 @@ import dev.firth.cluster.ingest.BundlePart;
 import dev.firth.cluster.ingest.Promise;
 import dev.firth.cluster.ingest.Proposal;
 import dev.firth.rows.BucketRows;
+import dev.firth.wire.Lease;
 import dev.firth.wire.TableRef;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -85,5 +86,5 @@ final class Messages {
   }
 
   /** An envelope with the rows of its part's pieces. */
-  record Parcel(Envelope envelope, List<BucketRows> rows) {}
+  record Parcel(Envelope envelope, List<BucketRows> rows, Lease lease) {}
 }

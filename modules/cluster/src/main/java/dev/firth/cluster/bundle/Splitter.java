@@ -47,7 +47,10 @@ final class Splitter {
     Callable<SplitWrite> work = () -> SplitWrite.of(share, first, now, home);
     write.splitting = true;
     Futures.on(
-        context.loop().serve(work).whenComplete((_, _) -> write.splitting = false),
+        write
+            .lease()
+            .keepDuring(context.loop().serve(work))
+            .whenComplete((_, _) -> write.splitting = false),
         split -> {
           write.split = split;
           ended.accept(write, null);

@@ -9,8 +9,8 @@ public interface Coordination {
   /**
    * Sees that a write is answered. It is logged only after the one that it follows.
    *
-   * @param sent as it came, on the heap
-   * @param sorted the same, with its maps in order
+   * @param sent as it came, and {@linkplain Share#retainable retainable}
+   * @param sorted the same, or a copy on the heap with its maps in order
    * @param waitedMs for how long its sender has held it back, waiting for room
    */
   void add(Share sent, Share sorted, long waitedMs, Consumer<Answer> callback);

@@ -13,9 +13,9 @@ import dev.firth.rows.BucketRows;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
+import dev.firth.wire.Lease;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
-import io.netty.buffer.ByteBufUtil;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
@@ -41,11 +41,13 @@ final class MessageCodecTest {
             new Envelope("to", "from", 20, request),
             List.of(
                 new BucketRows(4, 1, ByteBuffer.wrap(new byte[] {0, 1, 2, 3}, 1, 2)),
-                new BucketRows(5, 0, ByteBuffer.allocate(0))));
+                new BucketRows(5, 0, ByteBuffer.allocate(0))),
+            Lease.NONE);
 
-    Parcel read = MessageCodec.parcel(ByteBufUtil.getBytes(MessageCodec.encode(parcel)));
+    Parcel read = MessageCodec.parcel(MessageCodec.encode(parcel));
 
-    assertThat(read).isEqualTo(parcel);
+    assertThat(read.envelope()).isEqualTo(parcel.envelope());
+    assertThat(read.rows()).isEqualTo(parcel.rows());
     assertThat(read.envelope().request().table().name()).isEqualTo(request.table().name());
   }
 

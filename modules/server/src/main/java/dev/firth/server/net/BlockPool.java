@@ -1,6 +1,5 @@
 package dev.firth.server.net;
 
-import static dev.firth.wire.Limits.BLOCK_BYTES;
 import static dev.firth.wire.Limits.LEAST_BLOCK_BYTES;
 import static java.util.Comparator.comparingLong;
 
@@ -32,6 +31,9 @@ public final class BlockPool extends AbstractByteBufAllocator {
 
   /** How often to {@link #shrink}: several times as long as from one flush to the next. */
   static final long SHRINK_MS = 15_000;
+
+  private static final int LARGEST_BYTES = 8 << 20;
+  private static final int SIZES_PER_DOUBLING = 4;
 
   /** One use of a block, with a reference count of its own. */
   private final class Loan extends UnpooledDirectByteBuf {
@@ -67,12 +69,24 @@ public final class BlockPool extends AbstractByteBufAllocator {
     this.usedBytes = usedBytes;
   }
 
+  /** A direct buffer of a fixed size, which is rounded up by less than a quarter to be reused. */
+  public ByteBuf atLeast(int bytes) {
+    int size = isPooled(bytes) ? roundUp(bytes) : bytes;
+    return directBuffer(size, size);
+  }
+
+  private static boolean isPooled(int size) {
+    return size >= LEAST_BLOCK_BYTES && size <= LARGEST_BYTES;
+  }
+
+  private static int roundUp(int size) {
+    int step = Integer.highestOneBit(size) / SIZES_PER_DOUBLING;
+    return Math.ceilDiv(size, step) * step;
+  }
+
   @Override
   protected ByteBuf newDirectBuffer(int size, int maxSize) {
-    if (size != maxSize
-        || size < LEAST_BLOCK_BYTES
-        || size > BLOCK_BYTES
-        || Integer.bitCount(size) != 1) {
+    if (size != maxSize || !isPooled(size) || size != roundUp(size)) {
       leaveRoom();
       return ByteBufAllocator.DEFAULT.directBuffer(size, maxSize);
     }

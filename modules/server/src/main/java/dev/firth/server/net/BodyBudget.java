@@ -275,6 +275,11 @@ public final class BodyBudget {
       grow(bytes);
     }
 
+    /** Whether so many more bytes would leave nearly all of the budget free. */
+    public boolean isPlentiful(long bytes) {
+      return used.get() + bytes <= limit / 8;
+    }
+
     /** Notes that the upload has ended, and gives up what is left of its promise. */
     public synchronized void arrived() {
       isUnpromised = false;

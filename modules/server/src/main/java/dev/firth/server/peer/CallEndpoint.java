@@ -7,6 +7,7 @@ import dev.firth.server.net.Refusals;
 import dev.firth.server.peer.CallFrames.Frame;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -16,9 +17,9 @@ import java.util.function.Function;
 
 /** The answering end of a connection from one node. */
 final class CallEndpoint extends SimpleChannelInboundHandler<Frame> {
-  private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers;
+  private final Map<String, Function<ByteBuf, CompletableFuture<byte[]>>> handlers;
 
-  CallEndpoint(Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers) {
+  CallEndpoint(Map<String, Function<ByteBuf, CompletableFuture<byte[]>>> handlers) {
     this.handlers = handlers;
   }
 
@@ -26,11 +27,11 @@ final class CallEndpoint extends SimpleChannelInboundHandler<Frame> {
   protected void channelRead0(ChannelHandlerContext context, Frame call) {
     Futures.on(
         Futures.done().thenCompose(_ -> handle(call)),
-        body -> answer(context, new Frame(call.tag(), CallFrames.OK, body)),
+        body -> answer(context, call.tag(), CallFrames.OK, body),
         error -> {
           FirthException refusal = Refusals.of(error);
           byte[] message = refusal.getMessage().getBytes(UTF_8);
-          answer(context, new Frame(call.tag(), refusal.code().text(), message));
+          answer(context, call.tag(), refusal.code().text(), message);
         });
   }
 
@@ -43,10 +44,9 @@ final class CallEndpoint extends SimpleChannelInboundHandler<Frame> {
   }
 
   /** A caller that has stopped reading loses its answers, as {@code Peers} allows. */
-  private static void answer(ChannelHandlerContext context, Frame answer) {
+  private static void answer(ChannelHandlerContext context, int tag, String label, byte[] body) {
     if (context.channel().isWritable()) {
-      CallFrames.write(
-          context.channel(), answer.tag(), answer.label(), Unpooled.wrappedBuffer(answer.body()));
+      CallFrames.write(context.channel(), tag, label, Unpooled.wrappedBuffer(body));
     }
   }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.firth.wire.Limits;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -27,8 +26,9 @@ final class CallFrames extends LengthFieldBasedFrameDecoder {
    * A call or its answer, which has the same tag.
    *
    * @param label a call's operation; {@link #OK}; or a refusal's code, whose body is its message
+   * @param body in the buffers that it was read into, which a handler must retain to keep
    */
-  record Frame(int tag, String label, byte[] body) {}
+  record Frame(int tag, String label, ByteBuf body) {}
 
   private CallFrames() {
     super(MAX_HEAD_BYTES + MAX_BODY_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
@@ -69,14 +69,15 @@ final class CallFrames extends LengthFieldBasedFrameDecoder {
   }
 
   @Override
-  protected @Nullable Frame decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
+  protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
     if (!(super.decode(context, in) instanceof ByteBuf bytes)) {
       return null;
     }
     try {
       int tag = bytes.readInt();
       String label = bytes.readString(bytes.readUnsignedByte(), UTF_8);
-      return new Frame(tag, label, ByteBufUtil.getBytes(bytes));
+      context.fireChannelRead(new Frame(tag, label, bytes));
+      return null;
     } finally {
       bytes.release();
     }

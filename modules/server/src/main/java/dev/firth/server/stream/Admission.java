@@ -1,10 +1,12 @@
 package dev.firth.server.stream;
 
+import dev.firth.runtime.BufferLease;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.Target;
 import dev.firth.server.ingest.WriteId;
+import dev.firth.server.net.BlockPool;
 import dev.firth.server.net.BodyBudget;
 import dev.firth.server.net.Refusals;
 import dev.firth.wire.Answer;
@@ -12,11 +14,13 @@ import dev.firth.wire.Ask;
 import dev.firth.wire.Basis;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Lease;
 import dev.firth.wire.Request;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import dev.firth.wire.TypedJson;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -230,9 +234,16 @@ final class Admission {
   private void relay(CheckedShare checked, int tag) {
     Share share = checked.share();
     Answer ifNew = checked.ifNew() == null ? null : Refusals.answer(checked.ifNew());
-    // A coordinator keeps its rows. They are copied here, where the check has left them in the
-    // cache.
-    server.relay.submit(share.spread() ? share.detached() : share, forwarded, answers, tag, ifNew);
+    if (share.spread() && share.rows().isDirect() && share.lease() == Lease.NONE) {
+      // A coordinator keeps its rows. They are copied here, while they are in the cache.
+      ByteBuf copy = BlockPool.SHARED.atLeast(share.rows().remaining());
+      copy.writeBytes(share.rows().duplicate());
+      Share kept = share.with(copy.nioBuffer()).leased(new BufferLease(copy));
+      server.relay.submit(kept, forwarded, answers, tag, ifNew);
+      server.relay.release(copy::release);
+    } else {
+      server.relay.submit(share, forwarded, answers, tag, ifNew);
+    }
   }
 
   private void hold(Share share, int tag, boolean afresh) {

@@ -7,7 +7,6 @@ import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
 import dev.firth.wire.Limits;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +25,7 @@ final class PartialFrame {
 
   private final ByteBuf prefix = Unpooled.buffer(PREFIX_BYTES, PREFIX_BYTES);
 
-  /** No pool has larger buffers than a block, so one that grew would be mapped and zeroed anew. */
+  /** One buffer that grew would be copied at each step. */
   private final List<ByteBuf> blocks = new ArrayList<>();
 
   private final BodyBudget.Claim memory;
@@ -69,7 +68,6 @@ final class PartialFrame {
 
   /**
    * The whole frame, or only its prefix when there is a {@link #refusal}. The caller releases it.
-   * If it is on the heap, its bytes never change.
    */
   ByteBuf join() {
     if (refusal != null) {
@@ -77,11 +75,7 @@ final class PartialFrame {
     } else if (blocks.size() == 1) {
       return blocks.getFirst().retain();
     }
-    // A coordinator keeps a spread share on the heap, where this saves it a copy.
-    ByteBuf whole =
-        Frames.isSpreadShare(prefix.getByte(Frames.LENGTH_BYTES))
-            ? Unpooled.buffer(seen, seen)
-            : ByteBufAllocator.DEFAULT.directBuffer(seen, seen);
+    ByteBuf whole = BlockPool.SHARED.atLeast(seen);
     blocks.forEach(whole::writeBytes);
     return whole;
   }
@@ -117,8 +111,10 @@ final class PartialFrame {
       if (blocks.isEmpty() && !isFromPeer) {
         memory.expect(sizeAt(prefix));
       }
-      memory.grow(size);
-      blocks.add(BlockPool.SHARED.directBuffer(size, size));
+      // Unless memory is plentiful, a client gets none for bytes that it has only announced.
+      int wanted = blocks.isEmpty() && memory.isPlentiful(sizeAt(prefix)) ? sizeAt(prefix) : size;
+      memory.grow(wanted);
+      blocks.add(BlockPool.SHARED.atLeast(wanted));
     } catch (FirthException e) {
       refusal = e;
       release();

@@ -1,6 +1,7 @@
 package dev.firth.server.stream;
 
 import dev.firth.rows.Compression;
+import dev.firth.runtime.BufferLease;
 import dev.firth.runtime.api.Access;
 import dev.firth.server.auth.Caller;
 import dev.firth.server.ingest.WriteStats;
@@ -11,6 +12,8 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Frames;
+import dev.firth.wire.Lease;
+import dev.firth.wire.Share;
 import dev.firth.wire.Timeouts;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -126,7 +129,7 @@ final class StreamConnection implements Link.Reader {
     if (partial == null && in.readableBytes() >= PartialFrame.PREFIX_BYTES) {
       int size = PartialFrame.sizeAt(in);
       if (size <= in.readableBytes()) {
-        serve(frameAt(in, size), null);
+        serve(frameAt(in, size), Lease.NONE, null);
         in.skipBytes(size);
         return;
       }
@@ -141,13 +144,16 @@ final class StreamConnection implements Link.Reader {
       ByteBuf whole = frame.join();
       // A share that must wait claims its bytes anew, and a small node cannot count them twice.
       frame.release();
-      serve(whole.nioBuffer().position(Frames.LENGTH_BYTES).slice(), frame.refusal());
+      serve(
+          whole.nioBuffer().position(Frames.LENGTH_BYTES).slice(),
+          new BufferLease(whole),
+          frame.refusal());
       server.relay.count(whole.writerIndex());
       server.relay.release(whole::release);
     }
   }
 
-  private void serve(ByteBuffer frame, @Nullable FirthException refusal) {
+  private void serve(ByteBuffer frame, Lease lease, @Nullable FirthException refusal) {
     sinceFrameMs = 0;
     turnFrames++;
     int tag = Frames.tag(frame);
@@ -160,7 +166,10 @@ final class StreamConnection implements Link.Reader {
         case Frames.ASK, Frames.SPREAD_ASK ->
             admission.admit(Frames.getAsk(frame, server.tables), tag);
         case Frames.COMPRESSED -> admitCompressed(frame, tag);
-        default -> admission.admit(Frames.getShare(frame, server.tables), tag);
+        default -> {
+          Share share = Frames.getShare(frame, server.tables);
+          admission.admit(lease == Lease.NONE ? share : share.leased(lease), tag);
+        }
       }
     } catch (RuntimeException e) {
       Answer.Refusal answer = Refusals.answer(e);

@@ -30,6 +30,18 @@ class BlockPoolTest {
   }
 
   @Test
+  void writesOfAboutOneSizeShareABlock() {
+    for (int bytes = 40_000; bytes < BLOCK_BYTES * 6; bytes += bytes / 7) {
+      ByteBuf first = pool.atLeast(bytes).writeLong(bytes);
+      int capacity = first.capacity();
+      assertThat(capacity).isBetween(bytes, bytes + bytes / 4);
+      first.release();
+
+      assertThat(pool.atLeast(capacity - 1).getLong(0)).isEqualTo(bytes);
+    }
+  }
+
+  @Test
   void blocksAreKeptUntilTheyHaveGoneUnusedFromOneShrinkToTheNext() {
     List.of(block(), block(), block()).forEach(ByteBuf::release);
     pool.shrink();

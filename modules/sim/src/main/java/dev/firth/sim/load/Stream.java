@@ -4,6 +4,7 @@ import dev.firth.cluster.Writes;
 import dev.firth.rows.StreamLayout;
 import dev.firth.runtime.Futures;
 import dev.firth.sim.check.Write;
+import dev.firth.sim.world.LentBytes;
 import dev.firth.sim.world.Network;
 import dev.firth.sim.world.World;
 import dev.firth.tables.StreamTable;
@@ -294,12 +295,13 @@ public final class Stream {
 
   private void arrive(Writes node, Share share, Consumer<Answer> callback) {
     if (!checkedByNode) {
-      node.submit(share, callback);
+      LentBytes.lend(share, lent -> node.submit(lent, callback));
       return;
     }
     Futures.on(
         node.table(table.ref().name()).thenApply(StreamTable::layout),
-        layout -> node.submit(share.on(Message.basisFor(layout)), callback),
+        layout ->
+            LentBytes.lend(share.on(Message.basisFor(layout)), lent -> node.submit(lent, callback)),
         error -> callback.accept(new Answer.Refusal(ErrorCode.UNAVAILABLE, error.toString())));
   }
 

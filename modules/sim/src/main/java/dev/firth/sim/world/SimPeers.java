@@ -6,6 +6,8 @@ import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.Request;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +44,19 @@ final class SimPeers implements Peers {
   @Override
   public void serve(String operation, Function<byte[], CompletableFuture<byte[]>> handler) {
     handlers.put(operation, handler);
+  }
+
+  @Override
+  public void serveWithRows(
+      String operation, Function<ByteBuf, CompletableFuture<byte[]>> handler) {
+    serve(
+        operation,
+        request -> {
+          ByteBuf lent = new LentBytes(ByteBuffer.wrap(request));
+          CompletableFuture<byte[]> answer = handler.apply(lent);
+          lent.release();
+          return answer;
+        });
   }
 
   @Override
