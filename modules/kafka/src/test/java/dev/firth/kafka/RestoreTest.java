@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.firth.runtime.Json;
 import dev.firth.store.MemoryStore;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +24,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Kafka's Java clients run through the restore of a backup, whose offsets are then refilled. */
 @Timeout(180)
@@ -147,6 +151,50 @@ class RestoreTest {
       assertThat(firstFrom(cluster, saved)).isEqualTo(value(0));
       assertThat(take(running, 1).getFirst().value()).isEqualTo(value(0));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"classic,false", "consumer,false", "classic,true"})
+  void aGroupThatTheBackupLacksSkipsNoRowThatIsKept(String protocol, boolean expires)
+      throws Exception {
+    try (KafkaCluster cluster = new KafkaCluster(1)) {
+      cluster.createTable(TOPIC, "n int", Map.of("firth.bucket-key", "n", "firth.buckets", "1"));
+      for (int n = 0; n < 3; n++) {
+        write(cluster, n, n + 1);
+        cluster.awaitCommitted(TOPIC, 0, n + 1);
+      }
+      if (expires) {
+        expireAllButTheLastVersion(cluster);
+      }
+      cluster.restore(cluster.backUp());
+      long end = write(cluster, 3, 4);
+
+      try (var member = consumer(cluster, "lost", protocol, "latest")) {
+        long earliest = member.beginningOffsets(Set.of(PARTITION)).get(PARTITION);
+        member.subscribe(List.of(TOPIC));
+
+        assertThat(end - earliest < 4).as("whether rows have expired").isEqualTo(expires);
+        assertThat(take(member, 1).getFirst().offset()).isEqualTo(earliest);
+      }
+    }
+  }
+
+  private static void expireAllButTheLastVersion(KafkaCluster cluster) throws Exception {
+    String path = "/iceberg/v1/namespaces/test/tables/restored";
+    JsonNode table = Json.MAPPER.readTree(cluster.send("GET", path, "")).path("metadata");
+    List<JsonNode> earlier =
+        table
+            .path("snapshots")
+            .valueStream()
+            .map(one -> one.path("snapshot-id"))
+            .filter(id -> !id.equals(table.path("current-snapshot-id")))
+            .toList();
+    cluster.send(
+        "POST",
+        path,
+        """
+        {"requirements": [], "updates": [{"action": "remove-snapshots", "snapshot-ids": %s}]}"""
+            .formatted(earlier));
   }
 
   /** As when the store's clock was set back, or a snapshot from before a restore is not marked. */

@@ -145,6 +145,11 @@ public final class Restores {
     return all.isEmpty() ? 0 : all.getLast().epoch();
   }
 
+  /** Whether the last restore is dated after a time of day. */
+  public boolean anyAfter(long timeMs) {
+    return !all.isEmpty() && EPOCHS_FROM_MS + epoch() * 1_000L > timeMs;
+  }
+
   /** By epoch, from 0 on, what Kafka's offsets added to rows' offsets. */
   public NavigableMap<Integer, Long> offsetBases() {
     NavigableMap<Integer, Long> bases = new TreeMap<>(Map.of(0, 0L));

@@ -53,11 +53,13 @@ final class StrayOffsets {
     if (shift.isOld(offset, table.ref().uuid(), table.origin())) {
       // A gap takes the consumer to where it goes on.
       OptionalLong row = shift.resume(offset, -1, table.ref().uuid(), table.origin(), bucket);
-      return (row.isPresent()
-              ? completedFuture(row.getAsLong())
-              : reader.earliest(table.ref(), bucket))
-          .thenApply(
-              next -> new PartitionData().setRecords(BatchWriter.gapUpTo(next, table, shift)));
+      return gapUpTo(
+          row.isPresent() ? completedFuture(row.getAsLong()) : reader.earliest(table.ref(), bucket),
+          table);
+    }
+    if (shift.epoch() > 0 && shift.toRow(offset) == table.start(bucket)) {
+      // A group whose offsets a restore may have taken starts here, though the row has expired.
+      return gapUpTo(reader.earliest(table.ref(), bucket), table);
     }
     long beyond = shift.toRow(offset) - table.committed(bucket);
     if (offset >= 0 && beyond > 0) {
@@ -67,6 +69,11 @@ final class StrayOffsets {
     return completedFuture(
         refusal(
             offset >= 0 && beyond >= FAR ? Errors.POLICY_VIOLATION : Errors.OFFSET_OUT_OF_RANGE));
+  }
+
+  private CompletableFuture<PartitionData> gapUpTo(CompletableFuture<Long> row, StreamTable table) {
+    return row.thenApply(
+        next -> new PartitionData().setRecords(BatchWriter.gapUpTo(next, table, shift)));
   }
 
   private static PartitionData refusal(Errors error) {

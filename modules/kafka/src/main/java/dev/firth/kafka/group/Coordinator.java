@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -24,6 +25,12 @@ import org.apache.kafka.common.protocol.Errors;
  * the store has shown that what it rests on is stored and current. That goes for refusals too.
  */
 final class Coordinator {
+  /**
+   * For so long after a restore, any group may be one that the backup lacks, as nothing tells that
+   * from a new one. Kafka itself keeps the offsets of a group without members for as long.
+   */
+  private static final long LOST_GROUP_MS = TimeUnit.DAYS.toMillis(7);
+
   private static final long TICK_MS = 250;
 
   /** How often the record of a group with members is read, to notice another coordinator. */
@@ -73,7 +80,8 @@ final class Coordinator {
             loop::nonce,
             this::takeRoom,
             new CommitOrder(
-                loaded.record(), loop.nowMs(), cluster::wallMs, cluster.clockSteadyForMs()));
+                loaded.record(), loop.nowMs(), cluster::wallMs, cluster.clockSteadyForMs()),
+            () -> cluster.restores().anyAfter(cluster.wallMs() - LOST_GROUP_MS));
     stored = new StoredGroup(loop, storage, loaded, cluster, group::save);
     whenOver(
         () ->

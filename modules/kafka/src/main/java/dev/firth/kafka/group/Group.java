@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -18,17 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A group's members and offsets, in memory. It does no I/O and sets no timer. */
 final class Group {
-  /** Within this time of a coordinator's start, members from before a restore have joined again. */
-  private static final long REJOIN_MS = 300_000;
-
   private final String id;
-  private final LongSupplier clockMs;
   private final ClassicMembership classic;
   private final ConsumerMembership consumer;
   private final Offsets offsets;
   private final CommitOrder commits;
   private @Nullable String owner;
-  private boolean lostOffsets;
 
   Group(
       String id,
@@ -36,12 +32,11 @@ final class Group {
       LongSupplier clockMs,
       Supplier<String> nonces,
       Room room,
-      CommitOrder commits) {
+      CommitOrder commits,
+      BooleanSupplier mayBeLost) {
     this.commits = commits;
     this.id = id;
-    this.clockMs = clockMs;
     owner = saved.owner();
-    lostOffsets = saved.lostOffsets();
     classic =
         new ClassicMembership(
             requireNonNullElse(saved.classic(), ClassicMembership.Saved.NEW),
@@ -54,7 +49,7 @@ final class Group {
             clockMs,
             nonces,
             room);
-    offsets = new Offsets(saved.tables(), room);
+    offsets = new Offsets(saved.tables(), room, mayBeLost);
   }
 
   /** A group that is only looked at. */
@@ -65,7 +60,8 @@ final class Group {
         () -> 0,
         () -> "",
         (_, _) -> {},
-        new CommitOrder(GroupRecord.ABSENT, 0, () -> 0, Long.MAX_VALUE));
+        new CommitOrder(GroupRecord.ABSENT, 0, () -> 0, Long.MAX_VALUE),
+        () -> false);
   }
 
   String id() {
@@ -74,7 +70,7 @@ final class Group {
 
   GroupRecord.State save() {
     return new GroupRecord.State(
-        classic.save(), consumer.save(), offsets.save(), commits.save(), owner, lostOffsets);
+        classic.save(), consumer.save(), offsets.save(), commits.save(), owner);
   }
 
   Offsets offsets() {
@@ -167,20 +163,6 @@ final class Group {
   }
 
   /**
-   * Notes that a client takes itself for a member, in a restored cluster. If nobody has joined
-   * since the restore, it is from before, and the backup may lack its offsets. Without one, a
-   * client that is set to "latest" would skip rows. So partitions without an offset are read from
-   * their first row: the backup's end would not do for a client that had yet to get there.
-   */
-  void noteMemberOfUndonePast(Sender sender) {
-    if (!classic.wasUsed() && !consumer.wasUsed()) {
-      requireAccess(sender, "");
-      lostOffsets = true;
-      offsets.readFromStart();
-    }
-  }
-
-  /**
    * Notes that members are about to read a table. It goes by the partitions that they have been
    * assigned, since their leader may not have heard of a doubling yet.
    */
@@ -189,9 +171,6 @@ final class Group {
         offsets.tables().contains(topic.name()) ? 0 : members().assignedPartitions(topic.name());
     if (partitions > 0) {
       offsets.begin(topic, Math.min(partitions, topic.partitions()));
-      if (lostOffsets) {
-        offsets.readFromStart();
-      }
     }
   }
 
@@ -219,9 +198,6 @@ final class Group {
     }
     if (!exists()) {
       owner = null;
-    }
-    if (!members().isEmpty() && clockMs.getAsLong() >= REJOIN_MS) {
-      lostOffsets = false;
     }
     commits.forget(
         client ->

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.tables.iceberg.Keys;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ record GroupRecord(
 
   /** What a group that was never used stands for. */
   static final GroupRecord ABSENT =
-      new GroupRecord(FORMAT, 0, "", "", 0, 0, new State(null, null, Map.of(), null, null, false));
+      new GroupRecord(FORMAT, 0, "", "", 0, 0, new State(null, null, Map.of(), null, null));
 
   /**
    * The members, under at most one of Kafka's two protocols, and the offsets.
@@ -40,7 +41,6 @@ record GroupRecord(
    * @param tables by name
    * @param rewoundMs the cluster's time of day when an offset was last lowered or deleted
    * @param owner see {@link Sender.User#subject}
-   * @param lostOffsets see {@link Group#noteMemberOfUndonePast}
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record State(
@@ -48,8 +48,7 @@ record GroupRecord(
       ConsumerMembership.@Nullable Saved consumer,
       Map<String, Offsets.Table> tables,
       @Nullable Long rewoundMs,
-      @Nullable String owner,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lostOffsets) {}
+      @Nullable String owner) {}
 
   GroupRecord {
     if (format != FORMAT) {
@@ -59,13 +58,16 @@ record GroupRecord(
 
   /**
    * Members from before a restore may have read past the backup. Not all clients notice that, so
-   * they must join again, and go on from the committed offsets.
+   * they must join again, and go on from the committed offsets. Where the backup has none, they may
+   * have committed one since, so they start at the first row.
    */
   State stateIn(int currentEpoch) {
-    return epoch == currentEpoch
-        ? state
-        : new State(
-            null, null, state.tables(), state.rewoundMs(), state.owner(), state.lostOffsets());
+    if (epoch == currentEpoch) {
+      return state;
+    }
+    Map<String, Offsets.Table> tables = new TreeMap<>(state.tables());
+    tables.replaceAll((_, table) -> new Offsets.Table(table.uuid(), 0, table.offsets()));
+    return new State(null, null, tables, state.rewoundMs(), state.owner());
   }
 
   static String key(String group) {

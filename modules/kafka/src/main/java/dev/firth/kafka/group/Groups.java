@@ -36,7 +36,6 @@ final class Groups {
   private final Coordinators coordinators;
   private final MemberRequests members;
   private final OffsetRequests offsets;
-  private final boolean restored;
 
   /** Bounds the answers that repeat a whole group, and wait for the store. */
   private final Gate wholeGroups = new Gate(GroupLimits.NODE_BYTES);
@@ -46,7 +45,6 @@ final class Groups {
     coordinators = new Coordinators(loop, storage, cluster);
     members = new MemberRequests(topics);
     offsets = new OffsetRequests(topics, cluster.restores());
-    restored = cluster.restores().epoch() > 0;
   }
 
   /**
@@ -122,21 +120,8 @@ final class Groups {
             });
   }
 
-  private static boolean claimsMembership(ApiMessage request) {
-    return switch (request) {
-      case HeartbeatRequestData beat -> beat.generationId() > 0;
-      case SyncGroupRequestData sync -> sync.generationId() > 0;
-      case OffsetCommitRequestData commit -> commit.generationIdOrMemberEpoch() > 0;
-      case ConsumerGroupHeartbeatRequestData beat -> beat.memberEpoch() > 0;
-      default -> false;
-    };
-  }
-
   private CompletableFuture<? extends ApiMessage> dispatch(
       Coordinator own, Sender sender, ApiMessage request) {
-    if (restored && claimsMembership(request)) {
-      own.group().noteMemberOfUndonePast(sender);
-    }
     return switch (request) {
       case JoinGroupRequestData join -> members.join(own, sender, join);
       case SyncGroupRequestData sync -> members.sync(own, sender, sync);

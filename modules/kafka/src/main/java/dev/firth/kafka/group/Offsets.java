@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -62,7 +63,14 @@ final class Offsets {
   private final Map<String, Table> tables;
   private final Room room;
 
-  Offsets(Map<String, Table> saved, Room room) {
+  /**
+   * Whether a restore may have taken offsets that the group had. It then reads from the first row
+   * wherever it has none, since a client that is set to "latest" would skip rows.
+   */
+  private final BooleanSupplier mayBeLost;
+
+  Offsets(Map<String, Table> saved, Room room, BooleanSupplier mayBeLost) {
+    this.mayBeLost = mayBeLost;
     this.tables = copy(saved);
     this.room = room;
   }
@@ -94,15 +102,9 @@ final class Offsets {
   void begin(Topic topic, int partitions) {
     if (!tables.containsKey(topic.name())) {
       room.take(2L * ENTRY_BYTES + topic.name().length(), Errors.INVALID_COMMIT_OFFSET_SIZE);
-      tables.put(
-          topic.name(),
-          new Table(topic.uuid(), Math.max(partitions, topic.firstPartitions()), new TreeMap<>()));
+      int known = mayBeLost.getAsBoolean() ? 0 : Math.max(partitions, topic.firstPartitions());
+      tables.put(topic.name(), new Table(topic.uuid(), known, new TreeMap<>()));
     }
-  }
-
-  /** Makes the group read every partition in which it has no offset from the first row. */
-  void readFromStart() {
-    tables.replaceAll((_, table) -> new Table(table.uuid(), 0, table.offsets()));
   }
 
   void commit(Topic topic, int partition, Committed committed) {
@@ -121,11 +123,12 @@ final class Offsets {
    */
   Optional<Committed> find(Topic topic, int partition) {
     Table table = tables.get(topic.name());
-    if (table == null || !topic.has(partition)) {
+    if (!topic.has(partition)) {
       return Optional.empty();
     }
-    Committed committed = table.offsets().get(partition);
-    return committed == null && partition >= table.partitions()
+    Committed committed = table == null ? null : table.offsets().get(partition);
+    boolean fromStart = table == null ? mayBeLost.getAsBoolean() : partition >= table.partitions();
+    return committed == null && fromStart
         ? Optional.of(new Committed(topic.starts().get(partition), ""))
         : Optional.ofNullable(committed);
   }

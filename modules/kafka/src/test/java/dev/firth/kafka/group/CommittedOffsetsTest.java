@@ -22,6 +22,7 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -37,7 +38,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CommittedOffsetsTest extends GroupStories {
   private static final String KEY = "groups/alerts.json";
@@ -197,37 +197,39 @@ class CommittedOffsetsTest extends GroupStories {
   }
 
   /** Given no offset, a client that is set to "latest" would skip what came before it rejoined. */
-  @Test
-  void aGroupThatTheBackupLacksReadsFromTheStartIfAnOldMemberShowsUp() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGroupThatTheBackupLacksSkipsNoRowThoughItsMembersHaveRestarted(boolean joins) {
     long base = restore();
-    expect(
-        Errors.UNKNOWN_MEMBER_ID,
-        commit(0, 5).setMemberId("from before").setGenerationIdOrMemberEpoch(3));
-    failOver();
-    assertThat(cluster.offsets(node, 0)).containsExactly(-1L);
-    joinAlone();
+    node.setClock(TimeUnit.DAYS.toMillis(6));
+    if (joins) {
+      joinAlone();
+    }
 
     assertThat(cluster.offsets(node, 0, 3)).containsExactly(base, base);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Such a member sends the same requests as one of a new group",
-      withExceptions = AssertionError.class)
-  void aGroupThatTheBackupLacksSkipsNoRowThoughItsMembersHaveRestarted() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGroupFromAroundARestoreReadsItsOtherPartitionsFromTheStartAtAnyTime(boolean inBackup) {
+    if (inBackup) {
+      accept(commit(0, 2));
+    }
     long base = restore();
-    joinAlone();
+    if (!inBackup) {
+      accept(commit(0, base + 2));
+    }
+    failOver();
+    node.setClock(TimeUnit.DAYS.toMillis(8));
 
-    assertThat(cluster.offsets(node, 0)).containsExactly(base);
+    assertThat(cluster.offsets(node, 0, 3)).containsExactly(base + 2, base);
   }
 
   @Test
-  void aNewGroupHasNoOffsetsAfterARestoreThoughItLosesAMember() {
+  void aNewGroupHasNoOffsetsAWeekAfterARestore() {
     restore();
+    node.setClock(TimeUnit.DAYS.toMillis(8));
     joinAlone();
-    expect(
-        Errors.UNKNOWN_MEMBER_ID,
-        commit(0, 5).setMemberId("evicted").setGenerationIdOrMemberEpoch(1));
 
     assertThat(cluster.offsets(node, 0)).containsExactly(-1L);
   }
