@@ -18,6 +18,14 @@ Refusing such bodies was simpler, but would cost the good lines around the torn 
 
 **Cost.** In a body of no stated form, a true row that follows damage and is indented further than the rest is bad.
 
-**What cannot be told.** A part that is not indented, or that is the first thing left of its value, looks just like a row. `norDoesOneThatIsNotIndented` is expected to fail.
+## Parts that are not indented
 
-**Tests.** In `ConversionTest`: `anIndentedObjectThatHasLostEitherEndGivesNoGoodRow`, `thePartsOfATornValueAreNoRows` and `anArrayIsOneWhateverItsFirstItemAndItsBytes`.
+The first fix left out parts that are not indented, or that are the first thing left of their value. The line itself is a row's very bytes, but its neighbours are not. So an object is also bad if the torn line before it awaits one, or if the next line starts with `,`, `]` or `}`. `TornLines` has both rules, for nodes and for the importer, which made the same mistake under `--max-bad-rows` and in pipes.
+
+A line that is torn just after `[` does look the same before a true row as before a part. I had taken that for a reason to store both. It is a reason to store neither as good: a bad row keeps its text, and a false one cannot be found again. To keep that cost small, the torn line is parsed. It awaits nothing if it ends within a string, after a comma in an object, or after the name of a column that holds no object. Nor does it if the next line is indented less.
+
+**Cost.** One true row is bad after a line that is torn at the start of an item or a struct, and before a stray bracket or comma.
+
+**What cannot be told.** A part that has lost everything on both sides is, byte for byte, a body of one row. A pipe does not wait for the next line, so only the line before counts there.
+
+**Tests.** `NoGuessChangesRowsTest.norIsAPartThatIsNotIndented`, and in `ConversionTest`: `norDoesOneWithAnyLayoutAndAnyTear`, `anIndentedObjectThatHasLostEitherEndGivesNoGoodRow`, `thePartsOfATornValueAreNoRows` and `anArrayIsOneWhateverItsFirstItemAndItsBytes`.

@@ -80,6 +80,22 @@ class NoGuessChangesRowsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'id':3,'stops':[\n{'id':78}",
+        "{'id':3,'stops':[\n{'id':77},\n{'id':78}",
+        "{'id':3,'home':\n{'id':78}",
+        "ps':[\n{'id':78}",
+        "{'id':78}\n]}"
+      })
+  void norIsAPartThatIsNotIndented(String rest) throws IOException {
+    String first = "{\"id\":1}\n{\"id\":2}\n";
+    Sample torn = sample(first + rest.replace('\'', '"') + "\n{\"id\":4}\n");
+    assertThat(torn.sorted("id long", Long.MAX_VALUE, 100).good().array())
+        .isEqualTo(sample(first + "{\"id\":4}").rows("id long"));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"city,name,note", "Name,City,Note", "\"name\",\"note\",\"country\""})
   void anotherHeaderStopsAFileOfText(String second) throws IOException {
     String columns = "name string, city string, note string";

@@ -11,6 +11,7 @@ import dev.firth.rowformat.RowBytes;
 import dev.firth.rowformat.RowChecker;
 import dev.firth.rowformat.Utf8;
 import dev.firth.rows.text.JsonRow;
+import dev.firth.rows.text.TornLines;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import java.io.IOException;
@@ -31,6 +32,9 @@ public final class JsonRows {
 
   /** After damage, a line that is indented further is part of a value, and no row of its own. */
   private final int margin;
+
+  /** If the last line was torn where an object can follow, the least indentation of that object. */
+  private int awaitedIndent = Integer.MAX_VALUE;
 
   private final boolean rescues;
   private final JsonRow row;
@@ -208,7 +212,7 @@ public final class JsonRows {
           && (lines || array || conversion.rowCount() == 0)) {
         int rowFrom = row.end();
         conversion.add(row);
-        if (lines && rescues && isFollowedByScraps(row.end())) {
+        if (lines && rescues && (isFollowedByScraps(row.end()) || goesOnAfter(row.end()))) {
           conversion.removeLast();
           return rowFrom;
         }
@@ -233,6 +237,12 @@ public final class JsonRows {
     return at < body.length && body[at] != '\n' && !startsObject(at);
   }
 
+  /** Whether more of a value follows. Not if the sender has said that each line is a row. */
+  private boolean goesOnAfter(int end) {
+    int at = nextToken(body, end);
+    return margin != ANY_MARGIN && at < body.length && TornLines.goesOn(body[at]);
+  }
+
   /** It may be torn, or go on in the next line. */
   private boolean startsObject(int from) {
     int at = afterSpaces(from + 1);
@@ -253,7 +263,14 @@ public final class JsonRows {
     int next = lineEnd(body, from);
     int to = body[next - 1] == '\r' ? next - 1 : next;
     try {
-      if (findDamage(from, to) instanceof BadValue why) {
+      BadValue why = findDamage(from, to);
+      boolean awaitsObject =
+          why != null
+              && margin != ANY_MARGIN
+              && TornLines.awaitsObject(
+                  new String(body, from, to - from, UTF_8), conversion.schema().row());
+      awaitedIndent = awaitsObject ? indentOf(body, from) : Integer.MAX_VALUE;
+      if (why != null) {
         row.setMalformed(body, from, to, why);
         conversion.add(row);
         return next;
@@ -277,10 +294,10 @@ public final class JsonRows {
       while (json.nextToken() != null) {
         json.skipChildren();
       }
-      boolean isPart = body[from] == '{' && indentOf(body, from) > margin;
-      return isPart
-          ? new BadValue("", "malformed JSON: this is indented as part of a value")
-          : null;
+      int indent = indentOf(body, from);
+      boolean isPart =
+          body[from] == '{' && (indent > margin || indent >= awaitedIndent || goesOnAfter(to));
+      return isPart ? new BadValue("", "malformed JSON: this may be part of a torn value") : null;
     } catch (IOException e) {
       // A rescued row's reason is compared in a retry, so it cannot be in a library's words.
       return rescues ? new BadValue("", "malformed JSON") : malformed(e);

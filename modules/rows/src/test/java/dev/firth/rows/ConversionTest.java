@@ -441,7 +441,18 @@ class ConversionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"starting", "[INFO] starting", "[1]", "17", "'a'", "{'key':", "}", "{x}"})
+  @ValueSource(
+      strings = {
+        "starting",
+        "[INFO] starting",
+        "[1]",
+        "17",
+        "'a'",
+        "{'key':",
+        "{'seq':1,",
+        "{'key':'[",
+        "{x}"
+      })
   void anOddLineAnywhereCostsOnlyItselfInABodyOfNoStatedForm(String odd) {
     for (String indent : List.of("", "  ")) {
       for (int good = 1; good <= 3; good++) {
@@ -489,18 +500,37 @@ class ConversionTest {
     for (String rest : torn) {
       assertThat(keysOfGoodRows(bytes(before + rest))).as(rest).doesNotContain("part");
       String amid = before + "{'key':'first','seq':1}\n" + rest + "\n{'key':'last','seq':3}";
-      assertThat(keysOfGoodRows(bytes(amid))).as(rest).endsWith("first", "last");
+      List<Object> keys = keysOfGoodRows(bytes(amid));
+      assertThat(keys).as(rest).doesNotContain("part").endsWith("last");
+      // An object before a comma may be a member's value.
+      assertThat(keys.contains("first")).as(rest).isEqualTo(!rest.startsWith(","));
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Without its indent, such a part looks just like a row",
-      withExceptions = AssertionError.class)
-  void norDoesOneThatIsNotIndented() {
-    String torn = "{'key':'a','seq':1}\n{'key':'b','stops':[\n{'key':'part','seq':2}\n";
-
-    assertThat(keysOfGoodRows(bytes(torn))).doesNotContain("part");
+  /** Only a part that has lost all that stood on both of its sides is a row's very bytes. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'key':'b','stops':[\n{'key':'part','seq':2}\n]}",
+        "{'key':'b','stops':[\n{'key':'part','seq':2},\n{'key':'part','seq':3}\n]}",
+        "{'key':'b','stops':[\n{'key':'part','seq':2}\n,{'key':'part','seq':3}\n]}",
+        "{\n'key':'b',\n'home':\n{'key':'part','seq':2}\n}",
+        "{'key':'b','home':\n{'key':'part','seq':2}\n,'seq':1}",
+        "{\n  'key':'b',\n  'stops':[\n    {'key':'part','seq':2}\n  ]\n}"
+      })
+  void norDoesOneWithAnyLayoutAndAnyTear(String value) {
+    for (int cut = 1; cut < value.length() - 1; cut++) {
+      for (String rest : List.of(value.substring(0, cut), value.substring(cut))) {
+        for (String before : List.of("", "{'key':'first','seq':1}\n")) {
+          String body = before + rest + "\n{'key':'next','seq':3}\n{'key':'last','seq':4}";
+          assertThat(keysOfGoodRows(bytes(before + rest))).as(rest).doesNotContain("part");
+          assertThat(keysOfGoodRows(bytes(body))).as(body).doesNotContain("part");
+          if (!before.isEmpty()) {
+            assertThat(keysOfGoodRows(bytes(body))).as(body).endsWith("last");
+          }
+        }
+      }
+    }
   }
 
   @Test

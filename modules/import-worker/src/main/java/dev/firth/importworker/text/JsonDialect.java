@@ -227,7 +227,7 @@ final class JsonDialect implements Dialect {
     CellText text = CellText.of(head.charset(), ',');
     long last = 0;
     try (BufferedReader content = new BufferedReader(text.reader(body.open()))) {
-      JsonLines lines = new JsonLines(content, JSON, !body.canReopen());
+      JsonLines lines = new JsonLines(content, JSON, feed.row(), !body.canReopen());
       for (String line = lines.next(); line != null; line = lines.next()) {
         long number = last + 1;
         last += line.indexOf('\n') < 0 ? 1 : line.split("\n", -1).length;

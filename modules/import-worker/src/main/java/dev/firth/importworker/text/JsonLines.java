@@ -3,6 +3,8 @@ package dev.firth.importworker.text;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.firth.rowformat.Field;
+import dev.firth.rows.text.TornLines;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
@@ -16,16 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The lines of JSON that mostly has a row on each. A row that is wrapped comes as one, and so does
- * a bad line with the indented ones below it, so that no object within a row passes for a row.
+ * a bad line with the others of its torn value, so that no object within a row passes for a row.
  */
 final class JsonLines {
   private final BufferedReader in;
   private final JsonFactory json;
+  private final Field columns;
   private final boolean live;
   private final Deque<String> ahead = new ArrayDeque<>();
 
   /** If the text is {@code live}, a bad line must not hold back the row after it. */
-  JsonLines(BufferedReader in, JsonFactory json, boolean live) {
+  JsonLines(BufferedReader in, JsonFactory json, Field columns, boolean live) {
+    this.columns = columns;
     this.in = in;
     this.json = json;
     this.live = live;
@@ -33,22 +37,42 @@ final class JsonLines {
 
   @Nullable String next() throws IOException {
     String first = line();
-    if (first == null || !first.stripLeading().startsWith("{") || seemsWhole(first)) {
-      return first;
+    if (first == null) {
+      return null;
     }
     List<String> lines = new ArrayList<>(List.of(first));
+    boolean starts = first.stripLeading().startsWith("{");
+    if (starts && (seemsWhole(first) || addWrapped(lines))) {
+      var _ = !live && addIf(JsonLines::goesOn, lines);
+    } else {
+      while (addIf(
+          line ->
+              (starts && indent(line) > indent(first))
+                  || (indent(line) >= indent(lines.getLast())
+                      && TornLines.awaitsObject(lines.getLast(), columns)),
+          lines)) {
+        // It may lie within the bad row.
+      }
+    }
+    return lines.size() == 1 ? first : String.join("\n", lines);
+  }
+
+  private static boolean goesOn(String line) {
+    return indent(line) < line.length() && TornLines.goesOn(line.charAt(indent(line)));
+  }
+
+  /** Adds the other lines of the row that starts in the first, if it is whole. */
+  private boolean addWrapped(List<String> lines) throws IOException {
     try (JsonParser row = json.createParser(readingOn(lines))) {
       row.nextToken();
       row.skipChildren();
+      return true;
     } catch (JsonProcessingException _) {
       while (lines.size() > 1) {
         ahead.addFirst(lines.removeLast());
       }
-      while (addIf(line -> indent(line) > indent(first), lines)) {
-        // It lies within the bad row.
-      }
+      return false;
     }
-    return String.join("\n", lines);
   }
 
   /** A line may also end with an object that lies within its row. */
