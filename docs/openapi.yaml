@@ -577,8 +577,21 @@ paths:
               required: [aliases]
               properties:
                 aliases: { type: array, maxItems: 1000, items: { type: string }, description: loaded-files then gives a file with one of these as changed }
+                claim:
+                  type: object
+                  description: >-
+                    Aliases to note in one step, unless the table has had one of its `aliases`. The outer `aliases` must then be empty.
+                    It gets 503 while an import that has one of them has begun to commit and is still open.
+                  required: [aliases, shared_aliases]
+                  properties:
+                    aliases: { type: array, maxItems: 1000, items: { type: string } }
+                    shared_aliases: { type: array, maxItems: 10000, items: { type: string } }
       responses:
-        "200": { description: They are noted }
+        "200":
+          description: They are noted, unless the claim is lost
+          content:
+            application/json:
+              schema: { type: object, properties: { won: { type: boolean, description: Only for a claim } } }
         default: { $ref: "#/components/responses/Error" }
 
   /api/imports/{table}/find-sent-files:

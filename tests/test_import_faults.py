@@ -229,15 +229,16 @@ def test_an_import_passes_over_a_silent_node(
     assert cluster.read(table, 2)["n"].to_pylist() == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="asking and noting are two steps")
+@pytest.mark.parametrize(("more", "passes"), [("", False), ("r3,3\n", False), (None, True)])
 def test_only_one_of_two_racing_commands_writes_a_file(
-    cluster: DevCluster, table: str, tmp_path: Path
+    cluster: DevCluster, table: str, tmp_path: Path, more: str | None, passes: bool
 ) -> None:
     create = "table", "create", table, "robot string, n long", "--key=robot"
     cluster.firth(*create, check=False).check_returncode()
     file, copy = tmp_path / "file.csv", tmp_path / "copy.csv"
-    for path in file, copy:
-        path.write_text("robot,n\nr1,1\nr2,2\n")
+    file.write_text("robot,n\nr1,1\nr2,2\n")
+    # The rival has a copy, a longer one, or another file with the same first row.
+    copy.write_text("robot,n\nr1,1\nr9,9\n" if more is None else file.read_text() + more)
     rival: list[int] = []
     first = threading.Lock()
 
@@ -253,7 +254,7 @@ def test_only_one_of_two_racing_commands_writes_a_file(
         status = run.wait(120)
     if rival != [0]:
         pytest.fail(f"The rival, which came first, ended with {rival}")
-    assert status != 0, "both commands wrote the rows"
+    assert (status == 0) == passes
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it tries each earlier night's ID")

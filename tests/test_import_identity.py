@@ -114,7 +114,6 @@ def test_a_link_under_other_folder_values_is_never_left_out_in_silence(
         assert "day=2" in done.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the name alone stops the job")
 def test_new_rows_load_under_the_name_of_an_unpacked_file(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
@@ -125,19 +124,47 @@ def test_new_rows_load_under_the_name_of_an_unpacked_file(
     cluster.firth("import", table, str(tmp_path), "--new-files")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the link's target is known")
-def test_a_link_that_an_earlier_release_loaded_does_not_stop_the_job(
-    cluster: DevCluster, table: str, tmp_path: Path
-) -> None:
-    for folder in "run=7", "day=1":
-        (tmp_path / folder).mkdir()
-    (target := tmp_path / "run=7/a.csv").write_text("n\n1\n")
-    (tmp_path / "day=1/a.csv").symlink_to(target)
-    cluster.firth("table", "create", table, "n long, day long")
-    # This plan, as those of release 0.6.0, leaves nothing of the link's own folders.
+def load_by_path_alone(cluster: DevCluster, table: str, path: Path) -> None:
+    """This plan leaves nothing of a file's rows or its links, as earlier releases' could."""
+    cluster.firth("table", "create", table, "robot string, n long, day long")
     with firth.Client(cluster.url) as client:
         bulk = client.bulk_import(table)
-        bulk.plan(table, [str(target.resolve())], new_files=True)
+        bulk.plan(table, [str(path.resolve())], new_files=True)
         bulk.write(0, pa.table({"n": [1], "day": [1]}), cluster.filesystem())
         bulk.commit()
-    cluster.firth("import", table, str(tmp_path / "day=1"), "--new-files", "--skip-changed")
+
+
+@pytest.mark.parametrize(("under", "stops"), [("run=7", False), ("day=2", True)])
+def test_a_link_that_an_earlier_release_loaded_does_not_stop_the_job(
+    cluster: DevCluster, table: str, tmp_path: Path, under: str, stops: bool
+) -> None:
+    for folder in under, "day=1":
+        (tmp_path / folder).mkdir()
+    (target := tmp_path / under / "a.csv").write_text("n\n1\n")
+    (tmp_path / "day=1/a.csv").symlink_to(target)
+    load_by_path_alone(cluster, table, target)
+    done = cluster.firth("import", table, str(tmp_path / "day=1"), "--new-files", check=False)
+    assert (done.returncode, "other folder values" in done.stderr) == (stops, stops), done.stderr
+
+
+@pytest.mark.parametrize("stays", [True, False])
+@pytest.mark.parametrize(
+    ("name", "copy_name"),
+    [("a.csv.gz", "b.csv"), ("a.csv.gz", "b.csv.gz"), ("run=1/a.csv", "run=2/a.csv")],
+)
+def test_a_copy_of_what_an_earlier_release_loaded_stops_the_job(
+    cluster: DevCluster, table: str, tmp_path: Path, name: str, copy_name: str, stays: bool
+) -> None:
+    def save(path: str, rows: range, level: int) -> Path:
+        (file := tmp_path / path).parent.mkdir(exist_ok=True)
+        file.write_bytes(gzip.compress(text(rows), level) if path.endswith(".gz") else text(rows))
+        return file
+
+    load_by_path_alone(cluster, table, loaded := save(name, range(500), 9))
+    job = "import", table, str(tmp_path), "--new-files", "--ignore-folder-columns"
+    if not stays:
+        save("next.csv", range(600, 603), 0)
+        cluster.firth(*job)
+        loaded.unlink()
+    save(copy_name, range(500), 1)
+    assert f"{copy_name} looks like a copy" in cluster.firth(*job, check=False).stderr

@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -162,21 +163,15 @@ public final class FileWrites {
     readers.unusedSkips().forEach(notes);
     EarlierRun run = new EarlierRun(client.api(), layout, trial.ids);
     earlier = run;
-    if (writer == null) {
-      List<Fingerprint> fresh =
-          IntStream.range(0, prints.size())
-              .filter(i -> !begun.contains(series.get(i).id(0)))
-              .mapToObj(prints::get)
-              .toList();
-      Repeats repeats = new Repeats(sent.table(), quiet, sent::had, "--again");
-      repeats.requireNoneOfOldRelease(fresh, false);
-      repeats.requireNone(fresh);
-      sent.note(series.stream().map(one -> one.id(0)));
-    }
     // Files under a name that has been used may yet be refused as other ones, with no row sent.
     boolean nameUsed = writer != null && !written.isEmpty();
     Runnable note = () -> sent.note(prints.stream().flatMap(one -> one.left().stream()));
-    if (!nameUsed) {
+    if (writer == null) {
+      Map<Fingerprint, String> fresh = new LinkedHashMap<>();
+      IntStream.range(0, prints.size()).forEach(i -> fresh.put(prints.get(i), series.get(i).id(0)));
+      fresh.values().removeAll(begun);
+      sent.claim(fresh, quiet);
+    } else if (!nameUsed) {
       note.run();
     }
     RowSchema read = trial.columns;

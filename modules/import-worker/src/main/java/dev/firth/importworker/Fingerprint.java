@@ -1,6 +1,7 @@
 package dev.firth.importworker;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.importworker.input.InputFile;
 import dev.firth.importworker.input.Inputs;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,13 +49,19 @@ record Fingerprint(
 
   static List<Fingerprint> of(List<InputFile> files, Readers readers) throws IOException {
     return Parallel.map(
-        files, READS_AT_ONCE, file -> of(file, readers.inputs(), readers.columns(file)));
+        files, READS_AT_ONCE, file -> of(file, sum(file, readers.inputs()), readers));
+  }
+
+  /** As if it were an object, of which only the ends are read. */
+  static Fingerprint ofStart(InputFile file, Readers readers) throws IOException {
+    return of(file, null, readers);
   }
 
   /** It is also known, and asked for, as earlier releases would have known it. */
-  private static Fingerprint of(InputFile file, Inputs inputs, FileColumns columns)
+  private static Fingerprint of(InputFile file, @Nullable String checksum, Readers readers)
       throws IOException {
-    String checksum = sum(file, inputs);
+    Inputs inputs = readers.inputs();
+    FileColumns columns = readers.columns(file);
     TextStart start = TextStart.of(inputs, file);
     Fingerprint now = of(file, checksum, start, inputs, columns);
     FileColumns formerly = columns.asFormerlyKnown();
@@ -145,23 +153,49 @@ record Fingerprint(
     return both(both(remembered, forLaterRuns), marks);
   }
 
+  /**
+   * The aliases that any command takes which loads this file or a copy of any length: that of its
+   * content, and its first row's {@linkplain Repeats#nextTurns turn}.
+   */
+  Stream<String> claimed(Map<String, String> turns) {
+    return Stream.concat(
+        remembered.reversed().stream().limit(1), marks.stream().limit(1).map(turns::get));
+  }
+
   /** The file for a plan, whose commit is refused if the table has had one of these aliases. */
   InputFile knownBy(List<String> own) {
     return file.withAliases(
         own,
-        Stream.of(moved(true), moved(false), left(), linked(file, folders.getFirst(), ""))
+        Stream.of(moved(true), moved(false), left(), paths())
             .flatMap(List::stream)
             .distinct()
             .filter(alias -> !own.contains(alias))
             .toList());
   }
 
+  /** What it leaves of its path, if it is one of the kinds of {@link EarlierFiles}. */
+  List<String> paths() {
+    return isLinkOrGzip(file) || folders.size() > 1
+        ? List.of(path(file, folders.getFirst()), path(file, ""))
+        : List.of();
+  }
+
+  /** The first of its {@link #paths}, if any, without a read. */
+  static List<String> pathOf(InputFile file, FileColumns columns) {
+    String folders = columns.folderText();
+    return isLinkOrGzip(file) || !folders.equals(columns.asFormerlyKnown().folderText())
+        ? List.of(path(file, folders))
+        : List.of();
+  }
+
+  private static boolean isLinkOrGzip(InputFile file) {
+    return file.resolved() != null || file.uri().endsWith(".gz");
+  }
+
   /** A symbolic link is remembered by its target, which says nothing of the link's own folders. */
-  static List<String> linked(InputFile file, String... folders) {
-    return Stream.of(folders)
-        .filter(_ -> file.resolved() != null)
-        .map(one -> Alias.of("links to " + file.resolved() + " from " + one))
-        .toList();
+  static String path(InputFile file, String folders) {
+    return Alias.of(
+        "links to " + requireNonNullElse(file.resolved(), file.uri()) + " from " + folders);
   }
 
   static boolean isParquet(TextStart start) {

@@ -1,17 +1,13 @@
 package dev.firth.importworker;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import dev.firth.client.FirthClient;
 import dev.firth.importworker.input.InputFile;
 import dev.firth.importworker.text.FileColumns;
 import dev.firth.importworker.text.FileColumns.Folder;
-import dev.firth.wire.ErrorCode;
-import dev.firth.wire.FirthException;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +17,9 @@ import java.util.stream.Stream;
 
 /** Finds which of a job's files its table has not had by any path. */
 record NewFiles(FirthClient client, Readers readers, Job job) {
+  /** How many {@link EarlierFiles} one plan teaches the table. Their aliases take about 1 MB. */
+  private static final int TAUGHT_FILES = 2_000;
+
   private record Likeness(List<String> alias, List<String> columns) {}
 
   private record Stamp(long size, long modifiedMs) {}
@@ -31,7 +30,9 @@ record NewFiles(FirthClient client, Readers readers, Job job) {
    */
   List<InputFile> among(LoadedInputs had, Consumer<String> notes) throws IOException {
     Load load = job.load();
-    requireSameFolders(had.loaded());
+    EarlierFiles earlier = new EarlierFiles(job.table(), readers, this::hadAliases);
+    List<InputFile> unknown = earlier.among(List.copyOf(had.loaded()));
+    earlier.requireSameFolders(unknown);
     List<Fingerprint> named = Fingerprint.of(had.onlyNew(load.skipChanged(), notes), readers);
     List<Fingerprint> seen = had(named, one -> one.moved(false));
     Set<Fingerprint> twins = twins(seen, had.loaded());
@@ -41,88 +42,82 @@ record NewFiles(FirthClient client, Readers readers, Job job) {
     }
     Set<Fingerprint> known = seen.stream().filter(one -> !twins.contains(one)).collect(toSet());
     List<Fingerprint> fresh = named.stream().filter(one -> !known.contains(one)).toList();
-    // The turns come first, so that a commit during the checks either shows in them or takes one.
-    Map<String, String> turns = load.allowCopies() ? Map.of() : repeats().nextTurns(fresh);
-    requireNoRepeats(fresh, had);
-    if (load.allowCopies()) {
-      return fresh.stream().map(one -> one.knownBy(moved.apply(one))).toList();
+    List<List<String>> lessons =
+        earlier.aliasesOf(
+            unknown.stream().filter(f -> !fresh.isEmpty() && !had.changed().contains(f)).toList());
+    List<InputFile> files = new ArrayList<>(claiming(fresh, had, moved, lessons));
+    if (!lessons.isEmpty()) {
+      InputFile first = files.getFirst();
+      Stream<String> taught = lessons.stream().limit(TAUGHT_FILES).flatMap(List::stream);
+      files.set(
+          0,
+          first.withAliases(
+              first.aliases(), Stream.concat(first.sharedAliases().stream(), taught).toList()));
     }
-    return fresh.stream()
-        .map(
-            one -> {
-              List<String> own = new ArrayList<>(withContent(moved.apply(one), one));
-              one.marks().stream().limit(1).map(turns::get).forEach(own::add);
-              return one.knownBy(List.copyOf(own));
-            })
-        .toList();
+    return files;
   }
 
   /** For a job that loads all of its files or none. */
-  List<InputFile> all(List<InputFile> files, boolean tableExists) throws IOException {
+  List<InputFile> all(List<InputFile> files) throws IOException {
     List<Fingerprint> prints = Fingerprint.of(files, readers);
-    if (job.load().mode() == Load.Mode.PLAIN && tableExists) {
-      LoadedInputs had = new LoadedInputs(client, job.table(), files);
-      had.requireAllNew();
-      requireNoRepeats(prints, had);
-    } else if (job.load().mode() == Load.Mode.PLAIN && !job.load().allowCopies()) {
-      new Repeats(job.table(), readers, _ -> Set.of(), "--allow-copies").requireNone(prints);
+    if (job.load().mode() != Load.Mode.PLAIN) {
+      return prints.stream().map(one -> one.knownBy(one.moved(false))).toList();
     }
-    boolean once = job.load().mode() == Load.Mode.PLAIN && !job.load().allowCopies();
-    return prints.stream()
-        .map(one -> one.knownBy(once ? withContent(one.moved(false), one) : one.moved(false)))
+    LoadedInputs had = new LoadedInputs(client, job.table(), files);
+    had.requireAllNew();
+    return claiming(prints, had, one -> one.moved(false), List.of());
+  }
+
+  /** Stops at a repeat, and gives each file the aliases by which its commit finds a later one. */
+  private List<InputFile> claiming(
+      List<Fingerprint> fresh,
+      LoadedInputs had,
+      Function<Fingerprint, List<String>> moved,
+      List<List<String>> earlier)
+      throws IOException {
+    boolean once = !job.load().allowCopies();
+    // The turns come first, so that a commit during the checks either shows in them or takes one.
+    Map<String, String> turns = once ? repeats(Set.of()).nextTurns(fresh) : Map.of();
+    Repeats repeats = repeats(earlier.stream().flatMap(List::stream).collect(toSet()));
+    if (had.imports() > 0) {
+      repeats.requireNoneOfOldRelease(fresh, !once);
+    }
+    if (once) {
+      repeats.requireNone(fresh);
+      requireNoneUnpacked(fresh, had, repeats);
+    }
+    return fresh.stream()
+        .map(
+            one ->
+                one.knownBy(
+                    Stream.concat(
+                            moved.apply(one).stream(), once ? one.claimed(turns) : Stream.of())
+                        .toList()))
         .toList();
   }
 
-  /** By this alias the commit finds a copy that was loaded after the plan. */
-  private static List<String> withContent(List<String> aliases, Fingerprint file) {
-    return Stream.concat(aliases.stream(), file.remembered().reversed().stream().limit(1)).toList();
+  /** It counts these aliases as the table's too. */
+  private Repeats repeats(Set<String> also) {
+    Function<List<String>, Set<String>> had =
+        asked ->
+            Stream.concat(hadAliases(asked).stream(), asked.stream().filter(also::contains))
+                .collect(toSet());
+    return new Repeats(job.table(), readers, had, "--allow-copies");
   }
 
-  private Repeats repeats() {
-    return new Repeats(job.table(), readers, this::hadAliases, "--allow-copies");
-  }
-
-  private void requireNoRepeats(List<Fingerprint> fresh, LoadedInputs had) throws IOException {
-    if (!fresh.isEmpty() && had.imports() > 0) {
-      repeats().requireNoneOfOldRelease(fresh, job.load().allowCopies());
-    }
-    if (!job.load().allowCopies()) {
-      repeats().requireNone(fresh);
-      // Release 0.5.0 left nothing of the rows within gzip.
-      List<InputFile> packed =
-          fresh.stream().map(one -> new InputFile(one.file().uri() + ".gz", 0, 0, null)).toList();
-      Set<String> present = uris(had.loaded());
-      for (String uri : uris(new LoadedInputs(client, job.table(), packed).loaded())) {
-        if (!present.contains(uri)) {
-          throw repeats()
-              .refusal(
-                  "Table %s has had %s, and a new file may be that one unpacked"
-                      .formatted(job.table(), uri));
-        }
+  /** Release 0.5.0 left nothing of the rows within gzip, so one that has gone has only its name. */
+  private void requireNoneUnpacked(List<Fingerprint> fresh, LoadedInputs had, Repeats repeats) {
+    List<InputFile> packed =
+        fresh.stream().map(one -> new InputFile(one.file().uri() + ".gz", 0, 0, null)).toList();
+    List<InputFile> loaded = List.copyOf(new LoadedInputs(client, job.table(), packed).loaded());
+    Set<String> present = uris(had.loaded());
+    for (InputFile file : new EarlierFiles(job.table(), readers, this::hadAliases).among(loaded)) {
+      if (!present.contains(file.uri())) {
+        throw repeats.refusal(
+            "Table %s has had %s, and a new file may be that one unpacked"
+                .formatted(job.table(), file.uri()));
       }
     }
-  }
-
-  /** A link to a loaded file has other rows if its folders give them other values. */
-  private void requireSameFolders(Set<InputFile> loaded) {
-    Map<InputFile, String> folders = new HashMap<>();
-    loaded.forEach(file -> folders.put(file, readers.columns(file).folderText()));
-    folders.entrySet().removeIf(one -> one.getKey().resolved() == null || one.getValue().isEmpty());
-    List<String> asked = new ArrayList<>();
-    folders.forEach((file, own) -> asked.addAll(Fingerprint.linked(file, own, "")));
-    Set<String> known = hadAliases(asked);
-    folders.forEach(
-        (file, own) -> {
-          InputFile target = new InputFile(requireNonNull(file.resolved()), 0, 0, null);
-          if (!known.containsAll(Fingerprint.linked(file, own))
-              && (!own.contains(readers.columns(target).folderText())
-                  || known.containsAll(Fingerprint.linked(file, "")))) {
-            throw new FirthException(
-                ErrorCode.CONFLICT,
-                "%s is a link to a file that table %s has had under other folder values. Leave it out, or make it a copy"
-                    .formatted(file.uri(), job.table()));
-          }
-        });
   }
 
   private LoadedInputs ask(List<Fingerprint> files, Function<Fingerprint, List<String>> aliases) {

@@ -91,9 +91,18 @@ final class PinnedFiles {
   /** As a plan's inputs, in text: as trees, a million files would take a gigabyte. */
   List<JsonNode> json() {
     return parts.stream()
+        .map(part -> part.stream().map(PinnedFiles::sharingOnce).toList())
         .map(part -> new RawValue(new String(Json.write(part), UTF_8)))
         .<JsonNode>map(Json.MAPPER.getNodeFactory()::rawValueNode)
         .toList();
+  }
+
+  /** Only a file's first range needs the aliases that are merely remembered. */
+  private static Range sharingOnce(Range range) {
+    InputFile file = range.file();
+    return range.start() == 0
+        ? range
+        : new Range(file.withAliases(file.aliases(), List.of()), range.start(), range.end());
   }
 
   private static Range moved(Range range, InputFile now, boolean last) {

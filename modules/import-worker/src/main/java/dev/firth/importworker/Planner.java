@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
@@ -104,18 +105,13 @@ public final class Planner {
   }
 
   /** Tells whether a new plan may get past what has stopped an import, and prepares for one. */
-  public boolean mayPlanAgain(Job job, String id, FirthException failure) {
+  public boolean mayPlanAgain(Job job, String id, FirthException failure) throws IOException {
     BulkImport bulk = client.bulkImport(id);
     if (job.id() != null) {
       return false;
     }
     if (failure.code() == ErrorCode.CONFLICT) {
-      // Only a new plan can tell whether an import that came between had the same rows.
-      return job.load().mode() == Load.Mode.NEW_FILES
-          && bulk.status().state() == ImportStatus.State.OPEN
-          && new LoadedInputs(
-                  client, job.table(), List.copyOf(new PinnedFiles(bulk).files().values()))
-              .anyLoaded();
+      return bulk.status().state() == ImportStatus.State.OPEN && wasOvertaken(job, bulk);
     }
     if (thorough
         || !(failure.getCause() instanceof BadValue bad)
@@ -130,6 +126,27 @@ public final class Planner {
             .formatted(bulk.abort().id(), bad.column()));
     thorough = true;
     return true;
+  }
+
+  /** Only a new plan can tell whether a command that came between had the same rows. */
+  private boolean wasOvertaken(Job job, BulkImport bulk) throws IOException {
+    Predicate<List<InputFile>> had =
+        some -> new LoadedInputs(client, job.table(), some).anyLoaded();
+    if (job.load().mode() != Load.Mode.PLAIN) {
+      return job.load().mode() == Load.Mode.NEW_FILES && had.test(pinnedTo(bulk));
+    }
+    // Nothing is aborted unless the new plan would get further.
+    if (!had.test(pinnedTo(bulk))
+        || had.test(new NewFiles(client, plainReaders(job), job).all(find(job)))) {
+      return false;
+    }
+    notes.accept(
+        "Aborted import %s. Texts that begin as its own have come".formatted(bulk.abort().id()));
+    return true;
+  }
+
+  private static List<InputFile> pinnedTo(BulkImport bulk) {
+    return List.copyOf(new PinnedFiles(bulk).files().values());
   }
 
   /** The files that neither the table nor this import has. */
@@ -271,7 +288,7 @@ public final class Planner {
     List<InputFile> files =
         job.load().mode() == Load.Mode.NEW_FILES
             ? found
-            : new NewFiles(client, plainReaders(job), job).all(found, table.isPresent());
+            : new NewFiles(client, plainReaders(job), job).all(found);
     int count = requireNonNullElse(job.parts(), Parts.suggested(files));
     if (count < 1 || count > Parts.MAX_PARTS) {
       throw new IllegalArgumentException("--parts must be from 1 to " + Parts.MAX_PARTS);

@@ -77,9 +77,9 @@ record Repeats(
   }
 
   /**
-   * For each text's first row, an alias that the table lacks, and that any import planned before
-   * this one's commit takes too. So of two that race with a log and its grown copy, one is refused.
-   * The aliases of a row are numbered turns, of which the first is the row's own mark.
+   * For each text's first row, an alias that the table lacks, and that any rival which asks before
+   * this job has taken it gets too. So of two that race with a log and its grown copy, one is
+   * refused. The aliases of a row are numbered turns, of which the first is the row's own mark.
    */
   Map<String, String> nextTurns(List<Fingerprint> fresh) {
     List<String> rows = fresh.stream().flatMap(one -> one.marks().stream().limit(1)).toList();

@@ -414,30 +414,48 @@ final class ImportsApi implements ApiHandler {
   }
 
   private CompletableFuture<ObjectNode> sentFiles(ApiRequest request) {
-    return onSentFiles(request, lifecycle::noteSent).thenApply(_ -> Json.MAPPER.createObjectNode());
+    ObjectNode answer = Json.MAPPER.createObjectNode();
+    return onSentFiles(
+        request,
+        (table, body) -> {
+          List<String> aliases = parseAliases(body, "aliases", SentFiles.MOST_AT_ONCE);
+          if (!body.has("claim")) {
+            return lifecycle.noteSent(table, aliases).thenApply(_ -> answer);
+          } else if (!aliases.isEmpty()) {
+            throw new FirthException(ErrorCode.INVALID, "With a 'claim', 'aliases' must be empty");
+          }
+          List<String> own = parseAliases(body.path("claim"), "aliases", SentFiles.MOST_AT_ONCE);
+          List<String> shared =
+              parseAliases(body.path("claim"), "shared_aliases", Claims.MOST_ALIASES);
+          return lifecycle
+              .claim(table, new Claims.Claim(own, shared))
+              .thenApply(won -> answer.put("won", won));
+        });
   }
 
   private CompletableFuture<ObjectNode> findSentFiles(ApiRequest request) {
-    return onSentFiles(request, lifecycle::hadAliases)
+    return onSentFiles(
+            request,
+            (table, body) ->
+                lifecycle.hadAliases(table, parseAliases(body, "aliases", SentFiles.MOST_AT_ONCE)))
         .thenApply(found -> Json.MAPPER.createObjectNode().putPOJO("aliases", found));
   }
 
   private <T> CompletableFuture<T> onSentFiles(
-      ApiRequest request, BiFunction<TableName, List<String>, CompletableFuture<T>> action) {
+      ApiRequest request, BiFunction<TableName, JsonNode, CompletableFuture<T>> action) {
     TableName table = TableName.parse(request.path().getFirst());
     request.access().require(Scope.WRITE, table);
-    return loop.serve(() -> parseAliases(request.body()))
-        .thenCompose(aliases -> action.apply(table, aliases));
+    return loop.serve(() -> Json.readRequest(request.body(), ObjectNode.class))
+        .thenCompose(body -> action.apply(table, body));
   }
 
-  private static List<String> parseAliases(byte[] body) {
-    JsonNode aliases = Json.readRequest(body, ObjectNode.class).path("aliases");
+  private static List<String> parseAliases(JsonNode body, String field, int most) {
+    JsonNode aliases = body.path(field);
     if (!aliases.isArray()
-        || aliases.size() > SentFiles.MOST_AT_ONCE
+        || aliases.size() > most
         || !aliases.valueStream().allMatch(JsonNode::isTextual)) {
       throw new FirthException(
-          ErrorCode.INVALID,
-          "'aliases' must be an array of up to " + SentFiles.MOST_AT_ONCE + " strings");
+          ErrorCode.INVALID, "'%s' must be an array of up to %d strings".formatted(field, most));
     }
     return aliases.valueStream().map(JsonNode::asText).toList();
   }

@@ -155,13 +155,11 @@ final class Lifecycle {
 
   /** Those of the aliases that a write or an import has left with the table. */
   CompletableFuture<List<String>> hadAliases(TableName name, List<String> aliases) {
-    // No file has this path, so only the aliases count.
-    List<SourceFile> asked =
-        aliases.stream().map(one -> new SourceFile("/", "", List.of(one), List.of())).toList();
-    return tables
-        .read(name)
-        .thenCompose(head -> loaded.find(LoadedFiles.requireTable(head), asked))
-        .thenApply(had -> had.keySet().stream().map(aliases::get).toList());
+    return tables.read(name).thenCompose(head -> loaded.hadAliases(head, aliases));
+  }
+
+  CompletableFuture<Boolean> claim(TableName name, Claims.Claim claim) {
+    return loaded.claims().claim(name, claim);
   }
 
   /** Commits if the import is open. The caller has read the progress after the request came. */

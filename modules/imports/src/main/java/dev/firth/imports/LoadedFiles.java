@@ -49,6 +49,7 @@ final class LoadedFiles {
   private final InputPages pages;
   private final ImportTables tables;
   private final EarlierLoads earlier;
+  private final Claims claims;
 
   LoadedFiles(Loop loop, Storage storage, Records records, InputPages pages, ImportTables tables) {
     this.loop = loop;
@@ -57,6 +58,20 @@ final class LoadedFiles {
     this.pages = pages;
     this.tables = tables;
     this.earlier = new EarlierLoads(loop, records, pages, new Amendments(storage, pages));
+    this.claims = new Claims(loop, storage, records, pages, tables, this::hadAliases);
+  }
+
+  Claims claims() {
+    return claims;
+  }
+
+  /** Those of the aliases that a write or an import has left with the table. */
+  CompletableFuture<List<String>> hadAliases(Target head, List<String> aliases) {
+    // No file has this path, so only the aliases count.
+    List<SourceFile> asked =
+        aliases.stream().map(one -> new SourceFile("/", "", List.of(one), List.of())).toList();
+    return find(requireTable(head), asked)
+        .thenApply(had -> had.keySet().stream().map(aliases::get).toList());
   }
 
   CompletableFuture<PlannedFiles> of(Plan plan, Amendment amendment) {
@@ -91,7 +106,7 @@ final class LoadedFiles {
   }
 
   SentFiles sentTo(Target head) {
-    return new SentFiles(storage, requireNonNull(requireTable(head).table()).ref().uuid());
+    return SentFiles.of(storage, head);
   }
 
   private CompletableFuture<NavigableMap<Integer, Boolean>> addSent(
@@ -189,16 +204,18 @@ final class LoadedFiles {
             });
   }
 
-  /**
-   * A file may have been sent as writes since the plan. Their notes are not swapped with the head.
-   */
+  /** A file may have been sent as writes since the plan. After the reservation, none can be. */
   private CompletableFuture<Void> refuseSent(Plan plan, PlannedFiles planned, Target head) {
     if (!(head.table() instanceof Definition table)
-        || StreamRules.buckets(table.properties()) == 0) {
+        || head.reserved()
+        || StreamRules.buckets(table.properties()) == 0
+        || !planned.hasAliases()) {
       return Futures.done();
     }
-    return planned
-        .anyIn(new SentFiles(storage, table.ref().uuid()))
+    SentFiles files = sentTo(head);
+    return claims
+        .reserve(plan, files)
+        .thenCompose(_ -> planned.anyIn(files))
         .thenCompose(
             sent -> sent ? failedFuture(alreadyHad(plan, 0, List.of(), true)) : Futures.done());
   }

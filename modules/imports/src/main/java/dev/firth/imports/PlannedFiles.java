@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.imports.loaded.HashedFiles;
 import dev.firth.imports.loaded.SourceFile;
+import dev.firth.runtime.Batched;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Loop;
@@ -18,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,26 +125,35 @@ final class PlannedFiles {
                 .toList());
   }
 
+  boolean hasAliases() {
+    return !aliases.isEmpty();
+  }
+
   /** Whether any of the aliases that refuse a commit has been sent as a streaming write. */
   CompletableFuture<Boolean> anyIn(SentFiles sent) {
-    CompletableFuture<Boolean> any = completedFuture(false);
-    for (int i = 0; inputs != null && !aliases.isEmpty() && i < inputs.allPages().size(); i++) {
-      int page = i;
-      PinnedInputs from = inputs;
-      any =
-          any.thenCompose(
-              found ->
-                  found
-                      ? completedFuture(true)
-                      : parse(
-                              from,
-                              page,
-                              files ->
-                                  files.stream().flatMap(file -> file.aliases().stream()).toList())
-                          .thenCompose(sent::find)
-                          .thenApply(had -> !had.isEmpty()));
+    return findAliases(loop, pages, inputs, sent::find).thenApply(found -> !found.isEmpty());
+  }
+
+  /** Gives a finder each page's aliases that refuse a commit, and answers with what it finds. */
+  static CompletableFuture<List<String>> findAliases(
+      Loop loop,
+      InputPages pages,
+      @Nullable PinnedInputs inputs,
+      Function<List<String>, CompletableFuture<List<String>>> finder) {
+    if (inputs == null) {
+      return completedFuture(List.of());
     }
-    return any;
+    PlannedFiles unread = new PlannedFiles(loop, pages, inputs);
+    return Batched.flatMap(
+        IntStream.range(0, inputs.allPages().size()).boxed().toList(),
+        1,
+        page ->
+            unread
+                .parse(
+                    inputs,
+                    page,
+                    files -> files.stream().flatMap(file -> file.aliases().stream()).toList())
+                .thenCompose(finder));
   }
 
   private CompletableFuture<Void> add(
