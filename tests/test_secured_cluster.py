@@ -367,14 +367,26 @@ def test_the_spark_example_trusts_the_clusters_authority(
     assert "imports" in call("GET", url, tries=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="adding a column needs admin")
 def test_a_token_for_imports_loads_the_first_values_of_an_empty_field(
     secured: Secured, tmp_path: Path
 ) -> None:
     access = "--tls-ca", secured.certificate, "--token", secured.token("read,import")
-    for night, fault in enumerate(["", "motor"]):
-        (tmp_path / f"{night}.csv").write_text(f"n,fault\n{night},{fault}\n")
+    nights = [
+        '"fault": null, "pose": {"x": 1, "y": null}, "stops": [], "gps": {}',
+        '"fault": "motor", "pose": {"y": 0.5}, "stops": [{"at": 1}], "gps": {"a": 1, "b": null}',
+        '"gps": {"b": 2}',
+    ]
+    for night, fields in enumerate(nights):
+        (tmp_path / f"{night}.json").write_text(f'{{"n": {night}, {fields}}}\n')
         secured.cluster.firth("import", "nightly.faults", str(tmp_path), "--new-files", *access)
+    rows = secured.catalog("admin").load_table("nightly.faults").scan().to_arrow().sort_by("n")
+    assert rows["fault"].to_pylist() == [None, "motor", None]
+    assert rows["gps"].to_pylist()[2] == {"a": None, "b": 2}
+    for change in "--add=other long", "--drop=fault", "--set=owner=me":
+        done = secured.cluster.firth(
+            "table", "alter", "nightly.faults", change, *access, check=False
+        )
+        assert "admin" in done.stderr
 
 
 def test_a_token_for_writes_sends_rows_that_end_in_a_delimiter(

@@ -82,7 +82,8 @@ public final class Routes {
     addFollowers(new FollowApi(loop, node, node.stamps(restores), notice, intake.budget()));
     mount(
         "/iceberg/**",
-        (caller, _) -> caller.allowsAnywhere(Scope.ADMIN),
+        (caller, path) ->
+            caller.allowsAnywhere(kindOf(path) == Reads.Kind.LOAD ? Scope.IMPORT : Scope.ADMIN),
         CATALOG_COPIES,
         path -> path,
         node::catalog);

@@ -163,15 +163,24 @@ final class TableCalls {
    */
   CompletableFuture<ApiResponse> commit(TableName name, ApiRequest request) {
     Sender sender = sender(request);
+    boolean importer =
+        !request.access().allows(Access.Scope.ADMIN, name)
+            && request.access().allows(Access.Scope.IMPORT, name)
+            && request.access().allows(Access.Scope.READ, name);
     return Futures.done()
-        .thenRun(() -> request.access().require(Access.Scope.ADMIN, name))
+        .thenRun(
+            () ->
+                request.access().require(importer ? Access.Scope.IMPORT : Access.Scope.ADMIN, name))
         .thenApply(_ -> Bodies.text(request))
         .thenCompose(
             json ->
                 context
                     .loop()
                     .compute(() -> new OutsideCommit(json))
-                    .thenApply(commit -> attempt(name, request, json, commit, sender)))
+                    .thenCompose(
+                        commit ->
+                            (importer ? admitImporter(name, request, commit) : Futures.done())
+                                .thenApply(_ -> attempt(name, request, json, commit, sender))))
         .exceptionallyCompose(
             error ->
                 failedFuture(
@@ -180,6 +189,22 @@ final class TableCalls {
                         ? error
                         : new SettledRefusal(error)))
         .thenCompose(new CommitOutcome(context, commits, name, sender)::of);
+  }
+
+  /** A token for imports may give the table's empty fields their columns, and nothing else. */
+  private CompletableFuture<Void> admitImporter(
+      TableName name, ApiRequest request, OutsideCommit commit) {
+    return context
+        .heads()
+        .head(name)
+        .thenCompose(head -> context.heads().definition(name, visible(name, head)))
+        .thenCompose(table -> context.loop().compute(() -> commit.onlyAddsEmptyFieldsOf(table)))
+        .thenAccept(
+            allowed -> {
+              if (!allowed) {
+                request.access().require(Access.Scope.ADMIN, name);
+              }
+            });
   }
 
   private CommitOutcome.Attempt attempt(

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.firth.runtime.Json;
+import dev.firth.tables.iceberg.Definition;
 import dev.firth.tables.iceberg.Metadata;
 import dev.firth.tables.iceberg.Progress;
 import dev.firth.tables.iceberg.Snap;
@@ -64,6 +65,11 @@ public final class OutsideCommit {
   public boolean creates() {
     return request.requirements().stream()
         .anyMatch(UpdateRequirement.AssertTableDoesNotExist.class::isInstance);
+  }
+
+  /** Whether a token for imports may make it: see {@link ImportedColumns}. */
+  public boolean onlyAddsEmptyFieldsOf(Definition table) {
+    return TableRules.judge(() -> new ImportedColumns(table).areAllOf(request));
   }
 
   /** Whether it requires a table with another UUID. */
