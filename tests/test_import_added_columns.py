@@ -184,14 +184,18 @@ def test_a_key_beyond_the_sample_gets_its_column(
     assert cluster.read(table, 3603).num_rows == 3603
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a named plan is not made again")
-def test_a_key_beyond_the_sample_gets_its_column_under_an_id(
+def test_a_key_beyond_the_sample_gets_its_column_though_the_job_plans_only_once(
     cluster: DevCluster, table: str, tmp_path: Path
 ) -> None:
-    rows = [f'{{"n": 1, "pad": "{"x" * 1000}"}}'] * 1200
-    (file := tmp_path / "rows.json").write_text("\n".join([*rows, '{"n": 9, "late": 0.5}']))
+    rows = [f'{{"n": 1, "pose": {{"x": 1}}, "pad": "{"x" * 1000}"}}'] * 1200
+    for name, last in ("a", '{"n": 9, "late": 0.5}'), ("b", '{"n": 9, "pose": {"y": 0.5}}'):
+        (tmp_path / name).write_text("\n".join([*rows, last]))
 
-    done = cluster.firth("import", table, str(file), "--id", table, check=False)
+    cluster.firth("import", table, str(tmp_path / "a"), "--id", table, ADD)
+    plan = "import", "plan", table, str(tmp_path / "b"), "--append", "--parts=3"
+    job = cluster.firth(*plan).stdout.strip()
+    cluster.firth("import", "work", job)
+    cluster.firth("import", "commit", job)
 
-    assert "'late'" not in done.stderr or done.returncode == 0, done.stderr
-    done.check_returncode()
+    assert types(cluster, table, "late", "pose.y") == ["double"] * 2
+    assert cluster.read(table, 2402).num_rows == 2402

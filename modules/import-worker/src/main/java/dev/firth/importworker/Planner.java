@@ -12,12 +12,12 @@ import dev.firth.importworker.input.BadRows;
 import dev.firth.importworker.input.InputFile;
 import dev.firth.importworker.input.Inputs;
 import dev.firth.importworker.input.ObjectStores;
+import dev.firth.importworker.input.Range;
 import dev.firth.importworker.schema.Partitioning;
 import dev.firth.importworker.schema.TypeText;
 import dev.firth.importworker.schema.Widening;
 import dev.firth.importworker.text.FileColumns;
 import dev.firth.importworker.text.ReadOptions;
-import dev.firth.rowformat.BadValue;
 import dev.firth.rows.WriteRules;
 import dev.firth.runtime.Json;
 import dev.firth.tables.ImportTables;
@@ -50,11 +50,19 @@ public final class Planner {
   private static final int DIGEST_CHARS = 12;
   private static final int NAME_CHARS = 80;
 
-  private final FirthClient client;
+  /** The most bytes that one machine reads ahead of the workers, in search of further fields. */
+  private static final long SEARCHED_BYTES = 4L << 30;
 
+  private static final String SEARCH_NOTE =
+      "The sample lacked a field. All rows will be searched for fields";
+
+  private final FirthClient client;
   private final Inputs inputs;
   private final Consumer<String> notes;
   private boolean thorough;
+
+  /** Whether nobody will plan again if a worker meets a field that the sample lacked. */
+  private boolean plansOnce;
 
   public Planner(FirthClient client, ObjectStores stores, Consumer<String> notes) {
     this.client = client;
@@ -72,6 +80,7 @@ public final class Planner {
 
   /** Nothing if the job is for new files, and there are none. */
   public Optional<Planned> plan(Job job) throws IOException {
+    plansOnce = job.id() != null;
     return plan(job, find(job), false);
   }
 
@@ -79,6 +88,7 @@ public final class Planner {
    * As {@link #plan}, for a caller that does one import only. It fails if that would leave files.
    */
   public Optional<ImportStatus> planWhole(Job job) throws IOException {
+    plansOnce = true;
     for (boolean mayWait = job.id() == null; ; mayWait = false) {
       List<InputFile> found = find(job);
       Optional<Planned> planned = plan(job, found, true);
@@ -114,18 +124,17 @@ public final class Planner {
       return bulk.status().state() == ImportStatus.State.OPEN && wasOvertaken(job, bulk);
     }
     if (thorough
-        || !(failure.getCause() instanceof BadValue bad)
-        || !bad.isUnknownColumn()
-        || !ExistingTable.find(client, job.table())
-            .map(ExistingTable::addsColumns)
-            .orElse(job.schema() == null)) {
+        || !Readers.isForUnknownField(failure)
+        || !takesNewFields(job, ExistingTable.find(client, job.table()))) {
       return false;
     }
-    notes.accept(
-        "Aborted import %s, whose sample lacked '%s'. All rows will be searched for fields"
-            .formatted(bulk.abort().id(), bad.column()));
+    notes.accept("Aborted import %s. %s".formatted(bulk.abort().id(), SEARCH_NOTE));
     thorough = true;
     return true;
+  }
+
+  private static boolean takesNewFields(Job job, Optional<ExistingTable> table) {
+    return table.map(ExistingTable::addsColumns).orElse(job.schema() == null);
   }
 
   /** Only a new plan can tell whether a command that came between had the same rows. */
@@ -301,9 +310,23 @@ public final class Planner {
         table.isPresent()
             ? into(table.get(), job, files, count, readers)
             : creating(job, files, count, readers);
+    List<List<Range>> ranges = Parts.split(files, count, job.split());
+    if (plansOnce
+        && !thorough
+        && bytes <= SEARCHED_BYTES
+        && takesNewFields(job, table)
+        && Parallel.map(
+                ranges.stream().flatMap(List::stream).toList(),
+                Runtime.getRuntime().availableProcessors(),
+                one -> readers.with(target.read()).findsUnknownField(one, target.schema()))
+            .contains(true)) {
+      notes.accept(SEARCH_NOTE);
+      thorough = true;
+      return open(id, job, found);
+    }
     readers.unusedSkips().forEach(notes);
     ReadOptions read = target.read();
-    Optional<Schema> existing = target.existing();
+    Optional<Schema> existing = table.map(_ -> target.schema());
     JobOptions options =
         new JobOptions(
             JobOptions.FORMAT,
@@ -316,7 +339,7 @@ public final class Planner {
             existing.map(Schema::schemaId).orElse(null),
             readers.spellings().inexact(),
             digestOf(job, files));
-    List<JsonNode> parts = new PinnedFiles(Parts.split(files, count, job.split())).json();
+    List<JsonNode> parts = new PinnedFiles(ranges).json();
     ImportPlan plan = target.plan().withInputs(parts).withOptions(Json.MAPPER.valueToTree(options));
     return allowBadRows(
         job,
@@ -343,11 +366,8 @@ public final class Planner {
     }
   }
 
-  /**
-   * With the options that the job's rows are read under, and the columns of a table that exists.
-   */
-  private record Target(
-      ImportPlan plan, Units units, ReadOptions read, Optional<Schema> existing) {}
+  /** With the options that the job's rows are read under, and the table's columns. */
+  private record Target(ImportPlan plan, Units units, ReadOptions read, Schema schema) {}
 
   private Target into(ExistingTable found, Job job, List<InputFile> files, int parts, Readers plain)
       throws IOException {
@@ -361,7 +381,7 @@ public final class Planner {
         job.load().state(ImportPlan.into(job.table(), parts), table.takesStreams()),
         Units.of(table.schema(), files, readers),
         readers.options().underInferredProperty(table.property(ImportTables.INFERRED_PROPERTY)),
-        Optional.of(table.schema()));
+        table.schema());
   }
 
   private Target creating(Job job, List<InputFile> files, int parts, Readers plain)
@@ -401,7 +421,7 @@ public final class Planner {
             .withProperties(properties),
         units,
         readers.options().underInferredProperty(String.valueOf(inferred)),
-        Optional.empty());
+        schema);
   }
 
   /**

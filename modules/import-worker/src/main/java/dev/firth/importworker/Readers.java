@@ -13,8 +13,10 @@ import dev.firth.importworker.text.FileColumns;
 import dev.firth.importworker.text.Lossless;
 import dev.firth.importworker.text.ReadOptions;
 import dev.firth.importworker.text.TextFile;
+import dev.firth.rowformat.BadValue;
 import dev.firth.rowformat.Field;
 import dev.firth.rows.RowSchema;
+import dev.firth.rows.TextRows;
 import dev.firth.rows.text.RowParser;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
@@ -146,6 +148,25 @@ record Readers(
         // That many rows fit.
       }
     }
+  }
+
+  /** Whether a row of JSON is refused for a field that has no column. Other faults are left. */
+  boolean findsUnknownField(Range range, Schema schema) throws IOException {
+    InputFile file = range.file();
+    try {
+      if (!ParquetSlice.isParquet(inputs, file)
+          && new TextFile(inputs, file, columns(file)).isJson()) {
+        RowSchema rows = RowSchema.unkeyed(schema, PartitionSpec.unpartitioned());
+        readText(range, new RowFeed(rows, TRIED_BYTES, TextRows::take));
+      }
+      return false;
+    } catch (FirthException e) {
+      return isForUnknownField(e);
+    }
+  }
+
+  static boolean isForUnknownField(FirthException refusal) {
+    return refusal.getCause() instanceof BadValue bad && bad.isUnknownColumn();
   }
 
   /** A note for each --skip-column that has matched nothing yet. Later rows may still have it. */

@@ -59,6 +59,10 @@ public final class TextFile {
     }
   }
 
+  public boolean isJson() {
+    return head.isJson();
+  }
+
   /** The struct that the first megabyte suggests, or the first few rows if they are longer. */
   public Type rowType() throws IOException {
     try (Records records = new Records(file.whole(), null)) {
