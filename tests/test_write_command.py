@@ -266,15 +266,15 @@ def test_a_pipe_of_csv_rescues_a_bad_row_with_its_other_cells(
     assert len(rows) == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only files and JSON add columns")
 def test_a_pipe_of_csv_adds_a_column(cluster: DevCluster, table: str) -> None:
     add = "--set=firth.unknown-fields=add"
     cluster.firth("table", "create", table, "robot string", "--key=robot", add)
     with piping(cluster, table) as command:
-        notes = command.communicate(b"robot,speed\nr,1.5\n", timeout=120)[1]
+        notes = command.communicate(b"robot,speed,code\nr,1.5,007\n", timeout=120)[1]
         assert command.returncode == 0, notes
 
-    assert cluster.read(table, 1)["speed"].to_pylist() == [1.5]
+    rows = cluster.read(table, 1).select(["speed", "code"])
+    assert rows.to_pylist() == [{"speed": 1.5, "code": "007"}]
 
 
 def pipe_to_rescue(

@@ -3,13 +3,11 @@ package dev.firth.importworker;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.firth.client.Api;
 import dev.firth.client.TableLayout;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -22,15 +20,10 @@ final class EarlierRun {
   private final Map<Integer, Set<Integer>> bucketsByWrite = new ConcurrentHashMap<>();
 
   /** Asks every bucket. */
-  EarlierRun(Api api, TableLayout layout, List<String> ids) {
+  EarlierRun(Api api, TableLayout layout, List<String> ids) throws IOException {
     this.ids = ids;
-    try (ExecutorService threads = Executors.newFixedThreadPool(REQUESTS_AT_ONCE)) {
-      List<CompletableFuture<Void>> asked =
-          IntStream.range(0, layout.buckets())
-              .mapToObj(b -> CompletableFuture.runAsync(() -> ask(api, layout, b), threads))
-              .toList();
-      asked.forEach(CompletableFuture::join);
-    }
+    List<Integer> buckets = IntStream.range(0, layout.buckets()).boxed().toList();
+    Parallel.each(buckets, REQUESTS_AT_ONCE, bucket -> ask(api, layout, bucket));
   }
 
   String id(int write) {

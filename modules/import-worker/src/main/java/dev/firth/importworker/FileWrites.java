@@ -32,6 +32,8 @@ import dev.firth.wire.RowOrder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -267,18 +269,51 @@ public final class FileWrites {
   public Written pipe(InputStream pipe, ReadOptions options, Consumer<String> notes)
       throws IOException {
     PipeDrain drain = new PipeDrain(notes);
-    RowFeed feed = watchedFeed(schema, drain);
+    List<RowFeed> opened = new ArrayList<>();
+    TextPipe.Opener opener =
+        csv -> {
+          if (csv.length > 0 && rulesOf(layout.description()).addsFields()) {
+            addColumnsOf(csv, options, notes);
+            var _ = drain.newerSchema();
+          }
+          opened.add(watchedFeed(schema, drain));
+          return new TextPipe.Target(opened.getFirst(), forTable(options));
+        };
     return finish(
         () -> {
           try {
-            TextPipe.read("Standard input", pipe, forTable(options), feed, notes);
+            TextPipe.read("Standard input", pipe, forTable(options), opener, notes);
           } finally {
-            if (!failed) {
-              feed.flush();
+            if (!failed && !opened.isEmpty()) {
+              opened.getFirst().flush();
               drain.sendLines();
             }
           }
         });
+  }
+
+  /** A pipe's start gives the table the columns that it would as a file. */
+  private void addColumnsOf(byte[] csv, ReadOptions options, Consumer<String> notes)
+      throws IOException {
+    Path copy = Files.createTempFile("firth-pipe", ".csv");
+    try {
+      Inputs inputs =
+          new Inputs(
+              new ObjectStores(
+                  _ -> {
+                    throw new IllegalStateException("The copy is on a disk");
+                  }));
+      List<InputFile> files = inputs.find(List.of(Files.write(copy, csv).toString()));
+      Readers readers = new Readers(inputs, options.with("ignore_folder_columns", true), _ -> {});
+      if (loadTable().orElse(null) instanceof ExistingTable loaded) {
+        var _ = AddedColumns.addTo(client, loaded, files, new Inference(readers, false), notes);
+      }
+    } catch (FirthException e) {
+      // The rows may need no new column, and one that does is refused.
+      notes.accept("No column was added. " + e.getMessage());
+    } finally {
+      Files.delete(copy);
+    }
   }
 
   /** Nothing if the token may not. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.firth.importworker.input.InputFile;
 import dev.firth.importworker.input.Inputs;
+import dev.firth.importworker.parquet.ParquetSlice;
 import dev.firth.importworker.text.FileColumns;
 import dev.firth.importworker.text.TextStart;
 import dev.firth.parquet.footer.Footers;
@@ -211,9 +212,7 @@ record Fingerprint(
   private static byte @Nullable [] footerIfAnyRows(InputFile file, Inputs inputs)
       throws IOException {
     try {
-      byte[] tail = inputs.tail(file, Footers.FIRST_READ_BYTES);
-      int needed = Footers.tailBytes(tail, file.size());
-      tail = needed > tail.length ? inputs.tail(file, needed) : tail;
+      byte[] tail = ParquetSlice.tailWithFooter(inputs, file);
       return Footers.parse(tail, file.size()).getNum_rows() > 0 ? tail : null;
     } catch (Misfit _) {
       return null;

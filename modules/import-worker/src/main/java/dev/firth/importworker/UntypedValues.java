@@ -15,7 +15,7 @@ import java.util.Set;
 import org.apache.iceberg.types.Type;
 
 /** Watches what streaming writes put into {@link UntypedColumns}. */
-final class UntypedValues {
+final class UntypedValues implements RowWalk {
   /** The IDs of the columns in which no text has been seen. */
   private final Set<Integer> watched;
 
@@ -28,7 +28,7 @@ final class UntypedValues {
   void seeLastRow(TextRows rows) {
     if (!watched.isEmpty()) {
       ByteBuffer last = rows.lastRow();
-      see(rows.row(), last, last.position());
+      walk(rows.row(), last, last.position());
     }
   }
 
@@ -42,10 +42,10 @@ final class UntypedValues {
         });
   }
 
-  /** Returns the value's end. */
-  private int see(Field field, ByteBuffer row, int at) {
+  @Override
+  public void leaf(Field field, ByteBuffer row, int from, int to) {
     if (field.kind == Kind.STRING && watched.contains(field.id)) {
-      String value = (String) RowBytes.value(field, row, at);
+      String value = (String) RowBytes.value(field, row, from);
       Type type = CellTypes.of(value);
       if (type.typeId() == Type.TypeID.STRING) {
         watched.remove(field.id);
@@ -53,24 +53,5 @@ final class UntypedValues {
         firstValues.putIfAbsent(field, value);
       }
     }
-    if (field.children.length == 0) {
-      return RowBytes.skip(field, row, at);
-    } else if (field.kind == Kind.STRUCT) {
-      int next = at + RowBytes.bitmapBytes(field.children.length);
-      for (int i = 0; i < field.children.length; i++) {
-        next = RowBytes.bit(row, at, i) ? see(field.children[i], row, next) : next;
-      }
-      return next;
-    }
-    int count = RowBytes.count(row, at);
-    int next = at + RowBytes.countBytes(count);
-    for (Field item : field.children) {
-      int bitmap = next;
-      next += item.required ? 0 : RowBytes.bitmapBytes(count);
-      for (int i = 0; i < count; i++) {
-        next = item.required || RowBytes.bit(row, bitmap, i) ? see(item, row, next) : next;
-      }
-    }
-    return next;
   }
 }

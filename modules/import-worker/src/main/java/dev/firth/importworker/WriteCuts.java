@@ -1,8 +1,6 @@
 package dev.firth.importworker;
 
 import dev.firth.rowformat.Field;
-import dev.firth.rowformat.Kind;
-import dev.firth.rowformat.RowBytes;
 import dev.firth.rows.TextRows;
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
@@ -13,7 +11,7 @@ import java.util.function.Predicate;
  *
  * <p>The cuts decide which rows a write ID names. Other weights would need other IDs.
  */
-final class WriteCuts implements Predicate<TextRows> {
+final class WriteCuts implements Predicate<TextRows>, RowWalk {
   private static final int WRITE_BYTES = 1 << 20;
 
   /** Keeps a write's rows, and so its partitions, under 10,000. */
@@ -27,33 +25,17 @@ final class WriteCuts implements Predicate<TextRows> {
     // A pipe's rows are also passed on when it runs dry.
     weight = last.position() == 0 ? 0 : weight;
     weight += ROW_WEIGHT;
-    weigh(rows.row(), last, last.position());
+    walk(rows.row(), last, last.position());
     return weight >= WRITE_BYTES;
   }
 
-  /** Returns the value's end. */
-  private int weigh(Field field, ByteBuffer row, int at) {
-    if (field.children.length == 0) {
-      int end = RowBytes.skip(field, row, at);
-      weight += Math.max(Long.BYTES, end - at);
-      return end;
-    } else if (field.kind == Kind.STRUCT) {
-      int next = at + RowBytes.bitmapBytes(field.children.length);
-      for (int i = 0; i < field.children.length; i++) {
-        next = RowBytes.bit(row, at, i) ? weigh(field.children[i], row, next) : next;
-      }
-      return next;
-    }
-    int count = RowBytes.count(row, at);
-    int next = at + RowBytes.countBytes(count);
-    weight += 1L + count;
-    for (Field item : field.children) {
-      int bitmap = next;
-      next += item.required ? 0 : RowBytes.bitmapBytes(count);
-      for (int i = 0; i < count; i++) {
-        next = item.required || RowBytes.bit(row, bitmap, i) ? weigh(item, row, next) : next;
-      }
-    }
-    return next;
+  @Override
+  public void leaf(Field field, ByteBuffer row, int from, int to) {
+    weight += Math.max(Long.BYTES, to - from);
+  }
+
+  @Override
+  public void collection(int items) {
+    weight += 1L + items;
   }
 }

@@ -84,7 +84,11 @@ class OddInputsTest {
     RowFeed feed = feed();
 
     TextPipe.read(
-        "Pipe", new SequenceInputStream(Collections.enumeration(pieces)), options, feed, _ -> {});
+        "Pipe",
+        new SequenceInputStream(Collections.enumeration(pieces)),
+        options,
+        _ -> new TextPipe.Target(feed, options),
+        _ -> {});
 
     assertThat(feed.count()).isEqualTo(2);
   }
@@ -101,7 +105,8 @@ class OddInputsTest {
         new RowFeed(RowSchema.unkeyed(columns, PartitionSpec.unpartitioned()), 1 << 20, _ -> {});
 
     InputStream pipe = new SequenceInputStream(Collections.enumeration(pieces));
-    TextPipe.read("Pipe", pipe, ReadOptions.NONE, feed, _ -> {});
+    TextPipe.read(
+        "Pipe", pipe, ReadOptions.NONE, _ -> new TextPipe.Target(feed, ReadOptions.NONE), _ -> {});
 
     assertThat(feed.count()).isEqualTo(3);
   }

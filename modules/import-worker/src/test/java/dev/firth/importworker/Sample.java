@@ -105,7 +105,15 @@ final class Sample {
 
   byte[] piped(String columns) throws IOException {
     try (InputStream pipe = Files.newInputStream(Path.of(file.uri()))) {
-      return gather(columns, feed -> TextPipe.read("Pipe", pipe, readers.options(), feed, _ -> {}));
+      return gather(
+          columns,
+          feed ->
+              TextPipe.read(
+                  "Pipe",
+                  pipe,
+                  readers.options(),
+                  _ -> new TextPipe.Target(feed, readers.options()),
+                  _ -> {}));
     }
   }
 

@@ -65,13 +65,17 @@ public final class ParquetSlice {
             && Arrays.equals(inputs.tail(file, MAGIC.length), ENCRYPTED_MAGIC));
   }
 
+  /** Tables know files by these bytes, so their length must not change. */
+  public static byte[] tailWithFooter(Inputs inputs, InputFile file) throws IOException {
+    byte[] tail = inputs.tail(file, Footers.FIRST_READ_BYTES);
+    int needed = Footers.tailBytes(tail, file.size());
+    return needed > tail.length ? inputs.tail(file, needed) : tail;
+  }
+
   static FileMetaData readFooter(Inputs inputs, InputFile file, FileColumns columns)
       throws IOException {
     try {
-      byte[] tail = inputs.tail(file, Footers.FIRST_READ_BYTES);
-      int needed = Footers.tailBytes(tail, file.size());
-      FileMetaData footer =
-          Footers.parse(needed > tail.length ? inputs.tail(file, needed) : tail, file.size());
+      FileMetaData footer = Footers.parse(tailWithFooter(inputs, file), file.size());
       rangeIndexes(footer, columns).forEach(index -> index.requireNotOf(footer.getNum_rows()));
       return footer;
     } catch (Misfit e) {

@@ -306,7 +306,7 @@ public final class FileColumns implements RowFeed.RowCheck {
         ? new FirthException(
             refusal.code(),
             refusal.getMessage()
-                + ". Add it, or give --skip-column. With firth.unknown-fields=add, a new job adds its files' columns, but a pipe of CSV adds none",
+                + ". Add it, or give --skip-column. With firth.unknown-fields=add, a new job whose token has admin adds its files' columns, or those that have values in a pipe's first lines",
             bad)
         : refusal;
   }

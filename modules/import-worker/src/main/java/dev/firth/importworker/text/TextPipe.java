@@ -1,6 +1,7 @@
 package dev.firth.importworker.text;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 
 import dev.firth.importworker.input.BlockStream;
 import dev.firth.importworker.input.RowFeed;
@@ -14,6 +15,7 @@ import java.io.PushbackInputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -34,16 +36,32 @@ public final class TextPipe {
     AT_END
   }
 
+  /** Where the rows go, and how they are read for that table. */
+  public record Target(RowFeed feed, ReadOptions options) {}
+
+  /** Chooses the target once the pipe's start has come. */
+  public interface Opener {
+    /** It gets the first whole lines of CSV, and no bytes of JSON. */
+    Target open(byte[] csv) throws IOException;
+  }
+
   private TextPipe() {}
 
   /** Reads to the end. Whenever the pipe runs dry, the rows so far are passed on. */
   public static void read(
-      String name, InputStream pipe, ReadOptions options, RowFeed feed, Consumer<String> notes)
+      String name, InputStream pipe, ReadOptions given, Opener opener, Consumer<String> notes)
       throws IOException {
     try (Arrivals content = new Arrivals(unzip(pipe))) {
       ByteArrayOutputStream sample = new ByteArrayOutputStream();
-      Stop stop = readHead(name, options, content, sample);
-      TextHead head = TextHead.of(name, sample.toByteArray(), stop != Stop.IN_LINE, options);
+      Stop stop = readHead(name, given, content, sample);
+      TextHead head = TextHead.of(name, sample.toByteArray(), stop != Stop.IN_LINE, given);
+      int lines =
+          stop == Stop.IN_LINE ? sample.toString(ISO_8859_1).lastIndexOf('\n') + 1 : sample.size();
+      // In UTF-16, a line's end has two bytes.
+      lines += head.charset().equals(UTF_16LE) ? lines % 2 : 0;
+      Target target = opener.open(Arrays.copyOf(sample.toByteArray(), head.isJson() ? 0 : lines));
+      ReadOptions options = target.options();
+      RowFeed feed = target.feed();
       FileColumns columns = new FileColumns(name, options, NameSpellings.learning());
       Dialect dialect = Dialect.of(head, columns);
       dialect.notes().forEach(notes);
