@@ -8,10 +8,8 @@
 
 **Fix.** A plain import gives that alias too, and a commit into a table that takes streams also looks its aliases up among the notes.
 
-I did not give plain imports the turns by which `--new-files` finds a log that races with its grown copy. Two distinct files with one first row take the same turn, and a plain import does not plan again, so it would stay refused.
+That left races open, which [one claim](../decisions/one-claim-for-a-file.md) has closed.
 
 **Cost.** Such a commit lists the notes once for each page of its inputs. If the table has over 1,000 notes, it also reads up to three objects for each file.
-
-**Still open.** Notes are not swapped with the head, so a write that starts while the commit is being made can pass. A plain import is not stopped by a longer or shorter copy that came after its plan.
 
 **Test:** `test_import_races.py`.

@@ -21,9 +21,8 @@
 
 - **Distinct texts that share their first tens of kilobytes still stop a job.** I worked out how to tell that they differ: a file leaves its length as a few digit aliases, and a new one compares its checksum at that length. But an export of all rows so far in which one old row was corrected differs in just that way, and would go from a stop to a doubled table. No rule on bytes separates the two. `RepeatsTest.longTextsThatDifferLateAreNoCopies` stays expected to fail.
 - **An edited copy that differs within its first 32 KB, or an excerpt,** loads. To find it the table would need a hash of every row.
-- **A gzip file of 0.5.0** that is unpacked and also renamed, or packed anew, loads again. Nothing of its rows was stored. Unpacked under its own name, it is found by that name.
-- **A copy of a file that 0.6.0 loaded under another ignored folder** loads once more, since the old alias has the old folder in it.
-- **Two `firth write` commands that start at once** with copies of one file both pass. Notes are not swapped with the head.
+
+Copies of [files that earlier releases knew less well](copies-of-earlier-releases-files.md) and [commands that start at once](../decisions/one-claim-for-a-file.md) were dealt with later.
 
 **Cost.** `firth write` stores up to about 30 notes for a text, where it stored 3, asks more questions first, and each reads the table's record of loaded files. More jobs need `--allow-copies` or `--again`.
 
