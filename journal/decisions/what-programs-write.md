@@ -82,7 +82,7 @@ A node reads no CSV, so the pipe hands it the row as JSON: the cells that fit in
 
 ## Not done
 
-A JSON key that first appears beyond the sample still stops an import. Three more faults were looked at again before the release, and each has a test that is expected to fail.
+*Late JSON keys and pipes of CSV [have since been fixed](../bugs/jobs-that-could-not-add-a-column.md).* A JSON key that first appears beyond the sample still stops an import. Three more faults were looked at again before the release, and each has a test that is expected to fail.
 
 | Fault | Option | Why not |
 |---|---|---|
