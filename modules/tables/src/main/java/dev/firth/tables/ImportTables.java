@@ -7,6 +7,7 @@ import dev.firth.tables.iceberg.Definition;
 import dev.firth.tables.iceberg.Metadata;
 import dev.firth.tables.manifest.Manifest;
 import dev.firth.tables.manifest.ManifestLayout;
+import dev.firth.tables.rules.ImportedColumns;
 import dev.firth.tables.rules.NewTable;
 import dev.firth.tables.rules.Undone;
 import dev.firth.wire.TableName;
@@ -37,10 +38,10 @@ public interface ImportTables {
    * A table has this property, as "true", if an import inferred all its columns. Otherwise it lists
    * the field IDs of those that imports have added.
    */
-  String INFERRED_PROPERTY = "firth.inferred-columns";
+  String INFERRED_PROPERTY = ImportedColumns.INFERRED_PROPERTY;
 
   /** Lists the fields that inputs have had, but never with a value. */
-  String EMPTY_FIELDS_PROPERTY = "firth.empty-fields";
+  String EMPTY_FIELDS_PROPERTY = ImportedColumns.EMPTY_FIELDS_PROPERTY;
 
   /** Lists the field IDs of the columns that release 0.6.0 made strings because they were empty. */
   String UNTYPED_PROPERTY = "firth.untyped-columns";

@@ -1,7 +1,5 @@
 package dev.firth.tables.rules;
 
-import static dev.firth.tables.ImportTables.EMPTY_FIELDS_PROPERTY;
-import static dev.firth.tables.ImportTables.INFERRED_PROPERTY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
@@ -26,7 +24,10 @@ import org.apache.iceberg.types.Types.NestedField;
  * The one change of a table that a token for imports may make: to add optional columns for the
  * fields that earlier imports left out for want of values, and to note that.
  */
-final class ImportedColumns {
+public final class ImportedColumns {
+  public static final String EMPTY_FIELDS_PROPERTY = "firth.empty-fields";
+  public static final String INFERRED_PROPERTY = "firth.inferred-columns";
+
   private final Definition table;
   private final Set<String> awaited;
 
