@@ -11,6 +11,7 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.ManualLoop;
 import dev.firth.wire.Answer;
 import dev.firth.wire.Home;
+import dev.firth.wire.Lease;
 import dev.firth.wire.Place;
 import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
@@ -102,7 +103,8 @@ class PartGatheringTest {
         coordinator,
         1,
         new BundlePart(token, loop.wallMs(), 0, true, List.of(write)),
-        List.of(new BucketRows(0, 1, share.rows(), null)));
+        List.of(new BucketRows(0, 1, share.rows(), null)),
+        Lease.NONE);
   }
 
   private void write(String id) {
