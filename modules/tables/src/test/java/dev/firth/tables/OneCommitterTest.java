@@ -67,7 +67,7 @@ final class OneCommitterTest {
     AtomicInteger offers = new AtomicInteger();
     cluster.losesCall = name -> name.equals("tables.offer") && offers.incrementAndGet() == 1;
 
-    assertVisibleWithin(Timing.VISIBLE_MS, twoLargeFlushes(7));
+    assertVisibleWithin(Timing.SECOND_COMMITTER_MS, twoLargeFlushes(7));
     assertThat(offers.get()).isGreaterThan(2);
   }
 
