@@ -36,6 +36,8 @@ We had turned this down once, as one more kind of object for the collector and f
 | The twenty writes | All four nodes died after 14 writes | None died, and all rows were visible 10 s after the last acknowledgement. No process passed 760 MB. |
 | The store that those dead nodes left, started again at 1200m | See above | None died, and every acknowledged row was visible after 54 s |
 
+Three writes with 12 MB of partition values were also run before an upgrade from 0.6.0 was finished. With four new nodes and their owner killed, they went by stored entries. With one or three nodes still on 0.6.0, nothing was stored. All were visible within 6 s.
+
 **Cost.** None for a flush of under 256 KiB of entries, which is about 6,000 files of few columns, or 80 of a hundred text columns. A larger one takes a put and a get for each 256 KiB, and up to three more trips to the store before it is visible. The objects stay for a grace period. If one is deleted by hand before its commit, the table stops until its owners restart, and says so.
 
 **Left.** While a node of 0.6.0 is a live member, flushes hold their entries as before. A committer still holds up to 256 KiB for each flush that waits.
