@@ -16,6 +16,7 @@ import dev.firth.sim.faults.Faults;
 import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Admin;
 import dev.firth.sim.load.Api;
+import dev.firth.sim.load.Moves;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
 import dev.firth.sim.world.World;
@@ -61,6 +62,7 @@ final class Trial {
   private final Gateways gateways;
   private final List<Bucket> buckets = new ArrayList<>();
   private final Map<TableName, List<Bucket>> tables = new HashMap<>();
+  private final Map<Workload.Table, TableRef> refs = new HashMap<>();
   private final @Nullable PrintStream timeline;
   private final Map<String, String> lastCommitters = new HashMap<>();
   private String lastHeir = "";
@@ -192,6 +194,19 @@ final class Trial {
     world.run(ms);
     floodToMs = world.nowMs();
     flooded.forEach(bucket -> bucket.surge = 1);
+  }
+
+  /** Orders so many of a table's buckets to others of its owners, all at once as a planner does. */
+  void move(Workload.Table table, int count) {
+    say(count + " buckets of " + table.name() + " are moved");
+    for (int i = 0; i < count; i++) {
+      Bucket bucket = world.pick(requireNonNull(tables.get(Admin.name(table.name()))));
+      Host from = ownerOf(bucket);
+      Host to = anyOwnerOf(table);
+      if (from != to) {
+        Moves.order(from, to, requireNonNull(refs.get(table)), List.of(bucket.number));
+      }
+    }
   }
 
   Bucket hottest() {
@@ -345,6 +360,7 @@ final class Trial {
         .forEach(relay -> gateways.start(relay, new TableRef(map.uuid(), name), own));
     buckets.addAll(own);
     tables.put(name, own);
+    refs.put(table, new TableRef(map.uuid(), name));
     if (tables.size() <= plan.workload().polled() * plan.workload().tables().size()) {
       poll(name);
     }
