@@ -126,6 +126,15 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<List<IdSnapshot>> checkpointAhead(List<Forecast> forecasts) {
+    List<HeldIds.Cut> cuts =
+        forecasts.stream()
+            .map(it -> ((HeldIds) it.bucket()).cut().followedBy(it.writes()))
+            .toList();
+    return store(cuts, runs -> snapshots(cuts, runs));
+  }
+
+  @Override
   public CompletableFuture<List<IdSnapshot>> extend(List<Tail> tails) {
     return loop.compute(() -> tails.stream().map(StoredWriteIds::cut).toList())
         .thenCompose(this::storeTogether);
@@ -284,7 +293,6 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
   }
 
   private static HeldIds.Cut cut(Tail tail) {
-    Batch batch = new Batch(tail.writes().size());
     long through = tail.snapshot().through();
     for (Logged logged : tail.writes()) {
       if (logged.write().offset() != through) {
@@ -292,18 +300,19 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
             "The write IDs of %s bucket %d end at offset %d, but its log goes on at %d"
                 .formatted(tail.table(), tail.bucket(), through, logged.write().offset()));
       }
-      batch.add(IdKey.of(logged.id()), logged.write().keptUnder(logged.id()));
       through += logged.write().rowCount();
     }
     return new HeldIds.Cut(
-        through,
-        tail.snapshot().runs(),
-        tail.snapshot().recent(),
-        tail.snapshot().digests(),
-        tail.snapshot().sha256Only(),
-        tail.snapshot().homed()
-            && tail.writes().stream().noneMatch(logged -> logged.write().digest() == Digest.NONE),
-        batch.size() == 0 ? List.of() : List.of(batch));
+            tail.snapshot().through(),
+            tail.snapshot().runs(),
+            tail.snapshot().recent(),
+            tail.snapshot().digests(),
+            tail.snapshot().sha256Only(),
+            tail.snapshot().homed()
+                && tail.writes().stream()
+                    .noneMatch(logged -> logged.write().digest() == Digest.NONE),
+            List.of())
+        .followedBy(tail.writes());
   }
 
   private void maybeMerge() {

@@ -26,6 +26,15 @@ public interface WriteIds {
    */
   CompletableFuture<List<IdSnapshot>> checkpoint(List<BucketIds> buckets);
 
+  /** An open bucket, and the writes that are expected to be added to it next, in order. */
+  record Forecast(BucketIds bucket, List<Logged> writes) {}
+
+  /**
+   * As {@link #checkpoint}, with the expected writes too. The buckets do not take these snapshots
+   * as their own, so a forecast that turns out wrong has no effect, if the caller drops it.
+   */
+  CompletableFuture<List<IdSnapshot>> checkpointAhead(List<Forecast> forecasts);
+
   /**
    * How many of this node's packs are finished with, counting from the first: a later checkpoint
    * names one of them only if an open bucket uses it now, or is opened with it.

@@ -252,6 +252,11 @@ public final class OwnedTable implements KnownTable.Owner {
         appended == null ? null : appended.section());
   }
 
+  /** Completes once every entry that is promised now has been logged or dropped. */
+  public CompletableFuture<Void> promisesKept() {
+    return reservations.whenGone(List.copyOf(reservations.parts()));
+  }
+
   /** Completes once every entry that is logged or promised now has been confirmed or dropped. */
   public CompletableFuture<Void> settled() {
     return settlement.settled().thenCompose(_ -> answers.given());
