@@ -11,6 +11,9 @@ public interface BucketIds {
   /** A write that is no longer seen as {@link Sighting.Recent} lies below this offset. */
   long forgottenBelow();
 
+  /** The runs that are on the store now. */
+  List<IdSnapshot.Run> storedRuns();
+
   Sighting find(String id);
 
   /**

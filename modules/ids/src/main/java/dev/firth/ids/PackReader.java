@@ -16,7 +16,9 @@ import java.util.concurrent.CompletableFuture;
  */
 final class PackReader {
   private static final int PAGE_BYTES = 1 << 20;
-  private static final long PAGE_LIFE_MS = 1_000;
+
+  /** What was read ahead must outlast the last bundles of a move, even under a backlog. */
+  private static final long PAGE_LIFE_MS = 3_000;
 
   private record Page(String key, long number) {}
 

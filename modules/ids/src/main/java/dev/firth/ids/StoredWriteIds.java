@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -91,7 +92,7 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
               PackDamage damage = new PackDamage(storage.damage(), table.name(), live);
               HeldDigests digests = new HeldDigests(digestReader, damage, snapshot.digests());
               HeldIds ids = new HeldIds(loop, reader, memory, snapshot, runs, digests);
-              return Futures.each(runs, run -> Futures.each(run.blocks(), b -> readFilter(run, b)))
+              return readFilters(runs, this::keepFilter)
                   .thenCompose(_ -> allowed)
                   .whenComplete(
                       (_, error) -> {
@@ -103,6 +104,13 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
                       })
                   .thenApply(_ -> ids);
             });
+  }
+
+  /** The reader keeps the pages. */
+  @Override
+  public CompletableFuture<Void> readAhead(List<IdSnapshot.Run> runs) {
+    return Futures.map(runs, this::readDirectory)
+        .thenCompose(read -> readFilters(read, (_, _) -> {}));
   }
 
   @Override
@@ -189,7 +197,13 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
         .thenApply(directory -> SortedRun.parse(name, directory));
   }
 
-  private CompletableFuture<Void> readFilter(SortedRun run, Block block) {
+  /** Reads as many filters as fit in memory. */
+  private CompletableFuture<Void> readFilters(List<SortedRun> runs, BiConsumer<Block, byte[]> use) {
+    return Futures.each(runs, run -> Futures.each(run.blocks(), b -> readFilter(run, b, use)));
+  }
+
+  private CompletableFuture<Void> readFilter(
+      SortedRun run, Block block, BiConsumer<Block, byte[]> use) {
     int bytes = block.filterAt.length();
     if (!memory.reserve(bytes)) {
       return Futures.done();
@@ -197,11 +211,12 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
     return reader
         .paged(run.keyOf(block), block.filterAt)
         .whenComplete((_, _) -> memory.pin(-bytes))
-        .thenAccept(
-            filter -> {
-              memory.cacheFilter(block, filter);
-              memory.trim(loop.nowMs());
-            });
+        .thenAccept(filter -> use.accept(block, filter));
+  }
+
+  private void keepFilter(Block block, byte[] filter) {
+    memory.cacheFilter(block, filter);
+    memory.trim(loop.nowMs());
   }
 
   /** Writes one pack, with a run for each cut that has batches. */

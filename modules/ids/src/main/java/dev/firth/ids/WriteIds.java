@@ -20,6 +20,11 @@ public interface WriteIds {
       TableRef table, int bucket, IdSnapshot snapshot, CompletableFuture<Void> allowed);
 
   /**
+   * Reads what opening these runs would read, so that an open in the next seconds takes no trip.
+   */
+  CompletableFuture<Void> readAhead(List<IdSnapshot.Run> runs);
+
+  /**
    * Stores every ID that these buckets held at the moment of the call, and answers with their
    * snapshots in order. The number of requests does not grow with the number of buckets. Calls may
    * overlap. The caller publishes a snapshot only once the log below it is durable.

@@ -8,6 +8,9 @@ public enum Feature {
   /** An erasure may keep copies for followers while others of its table are under way. */
   COPIES_BESIDE_ERASURES(8),
 
+  /** The next owner of a moving bucket is told beforehand, and accepts on the last one's word. */
+  PREPARED_MOVES(8),
+
   /** Every committer takes flushes whose manifest entries are on the store. */
   STORED_ENTRIES(8);
 

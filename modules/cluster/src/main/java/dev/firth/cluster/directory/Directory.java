@@ -51,6 +51,7 @@ public final class Directory {
   private final Health health;
   private final BucketRecords records;
   private final Adoption adoption;
+  private final ExpectedBuckets expected;
   private final OwnerNews news;
   private final WantedBuckets wanted;
   private final Placement placement;
@@ -81,6 +82,7 @@ public final class Directory {
     this.health = health;
     this.records = new BucketRecords(context);
     this.adoption = new Adoption(context, ingest, records);
+    this.expected = new ExpectedBuckets(context, tables, ingest.ids());
     this.wanted = new WantedBuckets(context, health);
     this.placement = placement;
     this.states =
@@ -126,6 +128,10 @@ public final class Directory {
   /** How many buckets are being located now. */
   public int locating() {
     return locating.size();
+  }
+
+  public ExpectedBuckets expected() {
+    return expected;
   }
 
   public OwnerNews news() {
