@@ -14,17 +14,23 @@ import dev.firth.runtime.Futures;
 import dev.firth.store.DamagedException;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
+import dev.firth.wire.Timeouts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Starts to own a bucket, after checking that its record and its table's head agree on the next
  * offset. The head's offset must lie within the record's tails, or equal the record's start if it
  * has none. Otherwise one of the two objects is stale, and new rows would repeat committed offsets
  * or leave a gap, and so could never be committed.
+ *
+ * <p>A record that its last owner has just swapped cannot be stale. So after a planned move the
+ * bucket accepts at once, and only its answers wait for the head and the mark.
  */
 final class Adoption {
   private final Context context;
@@ -43,6 +49,34 @@ final class Adoption {
   /** For a record that names this incarnation. Damage stops the table until a repeat succeeds. */
   CompletableFuture<Void> adopt(KnownTable table, Read read) {
     return context.storage().damage().guard(read.table().name(), () -> attempt(table, read));
+  }
+
+  /**
+   * For a record that its last owner has just swapped, of a table whose layout is as new here as it
+   * was there. If this fails, {@link #adopt} finds out why.
+   */
+  CompletableFuture<Void> adoptAtOnce(KnownTable table, Read read) {
+    if (ingest.adopted(read.table(), read.bucket(), read.record().epoch())) {
+      return Futures.done();
+    }
+    CompletableFuture<Void> checked = checkUntilPassed(table, read);
+    return open(table, read, Futures::done, bucket -> bucket.answerAfter(checked));
+  }
+
+  /** Damage stops the table meanwhile. Fails only once the table takes no more writes here. */
+  private CompletableFuture<Void> checkUntilPassed(KnownTable table, Read read) {
+    return context
+        .storage()
+        .damage()
+        .guard(read.table().name(), () -> unlessOvertaken(read, compareAndMark(table, read)))
+        .exceptionallyCompose(
+            error ->
+                table.dropped() || context.life().over()
+                    ? failedFuture(error)
+                    : context
+                        .loop()
+                        .sleep(Timeouts.OVERDUE_MS)
+                        .thenCompose(_ -> checkUntilPassed(table, read)));
   }
 
   /**
@@ -72,27 +106,31 @@ final class Adoption {
   }
 
   private CompletableFuture<Void> attempt(KnownTable table, Read read) {
+    return unlessOvertaken(read, open(table, read, () -> compareAndMark(table, read), _ -> {}));
+  }
+
+  private CompletableFuture<Void> compareAndMark(KnownTable table, Read read) {
+    return CompletableFuture.allOf(compare(table, read), records.markAdopted(read));
+  }
+
+  /** {@code opened} is given the bucket before its first write. */
+  private CompletableFuture<Void> open(
+      KnownTable table,
+      Read read,
+      Supplier<CompletableFuture<Void>> check,
+      Consumer<OwnedBucket> opened) {
     BucketRecord record = read.record();
     String etag = requireNonNull(read.etag());
-    boolean adopted = ingest.adopted(read.table(), read.bucket(), record.epoch());
-    return unlessOvertaken(
-            read,
-            ingest.adopt(
-                table,
-                read.bucket(),
-                record.epoch(),
-                record.buckets(),
-                record.ids(),
-                etag,
-                () -> CompletableFuture.allOf(compare(table, read), records.markAdopted(read))))
-        .thenRun(
-            () -> {
-              if (!adopted
-                  && ingest.accepting(read.table(), read.bucket()) instanceof OwnedBucket bucket) {
-                bucket.confirmBy(() -> requireStillOwned(bucket, read));
-                bucket.table().flusher().inherited().add(read.bucket(), record.tails());
-              }
-            });
+    return ingest
+        .adopt(table, read.bucket(), record.epoch(), record.buckets(), record.ids(), etag, check)
+        .thenAccept(
+            made ->
+                made.ifPresent(
+                    bucket -> {
+                      bucket.confirmBy(() -> requireStillOwned(bucket, read));
+                      bucket.table().flusher().inherited().add(read.bucket(), record.tails());
+                      opened.accept(bucket);
+                    }));
   }
 
   /** The bucket has taken nothing, so the node can leave it to whoever its record names now. */
@@ -132,7 +170,9 @@ final class Adoption {
               long committed =
                   head.orElseThrow(() -> KnownTables.gone(read.table())).committed(read.bucket());
               long start = read.record().ids().through();
-              if (committed > start) {
+              // A bucket that accepts already may have rows of its own in the head.
+              if (committed > start
+                  && !ingest.adopted(read.table(), read.bucket(), read.record().epoch())) {
                 throw new DamagedException(
                     BucketRecords.key(read.table(), read.bucket()),
                     "has gone back: bucket %d is at offset %d by the head and at %d by its record"

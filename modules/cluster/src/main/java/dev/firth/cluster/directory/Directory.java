@@ -34,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up a bucket's owner, assigns one if it has none, and adopts the bucket if its record names
@@ -88,13 +89,7 @@ public final class Directory {
     this.states =
         new SharedReads<>(
             id -> NodeRecord.read(context.storage(), id).thenApply(r -> r.value().state()));
-    this.news =
-        new OwnerNews(
-            context,
-            ingest,
-            records,
-            this::concernedWith,
-            read -> tables.find(read.table()).thenCompose(table -> adopt(table, read)));
+    this.news = new OwnerNews(context, ingest, records, this::concernedWith, this::adoptOnNews);
     news.listen(change -> wanted.endPause(new BucketLoad.Key(change.table(), change.bucket())));
   }
 
@@ -120,7 +115,7 @@ public final class Directory {
         (known, read) -> adoption.confirm(known, read).thenCompose(sure -> settle(known, sure)));
   }
 
-  /** The nodes that have writes for a bucket: its new owner's cell, and those that have asked. */
+  /** The nodes that have writes for a node's buckets: its cell, and those that have asked. */
   private Stream<Member> concernedWith(TableRef table, Member owner) {
     return Stream.concat(placement.cellOf(owner), wanted.wanting(table).stream());
   }
@@ -369,6 +364,30 @@ public final class Directory {
               }
               return won && !context.isSelf(chosen) ? completedFuture(next) : settle(table, next);
             });
+  }
+
+  private CompletableFuture<Void> adoptOnNews(Read read, @Nullable Integer revision) {
+    // Not shared with an adoption that a read of the record has begun, which takes a trip longer.
+    CompletableFuture<Void> atOnce =
+        revision == null
+            ? Futures.done()
+            : expected
+                .hasRead(read.table())
+                .thenCompose(
+                    has ->
+                        has
+                                && tables.cached(read.table()) instanceof KnownTable table
+                                && table.revision() >= revision
+                                && table.buckets() >= read.record().buckets()
+                            ? adoption.adoptAtOnce(table, read)
+                            : Futures.done());
+    return atOnce
+        .exceptionally(_ -> null)
+        .thenCompose(
+            _ ->
+                ingest.adopted(read.table(), read.bucket(), read.record().epoch())
+                    ? Futures.done()
+                    : tables.find(read.table()).thenCompose(table -> adopt(table, read)));
   }
 
   private CompletableFuture<Void> adopt(KnownTable table, Read read) {

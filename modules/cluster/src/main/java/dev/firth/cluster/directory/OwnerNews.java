@@ -3,7 +3,9 @@ package dev.firth.cluster.directory;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.firth.cluster.Context;
+import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.directory.BucketRecords.Read;
 import dev.firth.cluster.ingest.Ingest;
@@ -11,6 +13,7 @@ import dev.firth.cluster.ingest.OwnedBucket;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
 import dev.firth.runtime.Timing;
+import dev.firth.store.Feature;
 import dev.firth.store.Marks;
 import dev.firth.tables.StreamTable;
 import dev.firth.wire.TableRef;
@@ -22,8 +25,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Broadcasts changes of ownership, which saves other nodes a read of the bucket's record. A message
@@ -53,8 +56,19 @@ public final class OwnerNews {
   /**
    * {@code yours} are the whole records of the buckets that went to the hearer, and {@code marks}
    * their marks as last read.
+   *
+   * @param revision from their last owner: the table's revision as it knew that after its swaps
    */
-  record Bulletin(List<Change> changes, List<Read> yours, List<Marks.Mark> marks) {}
+  record Bulletin(
+      List<Change> changes,
+      List<Read> yours,
+      List<Marks.Mark> marks,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer revision) {}
+
+  /** Adopts a bucket whose record has come as news, with the {@link Bulletin#revision}. */
+  interface Adopter {
+    CompletableFuture<Void> adopt(Read read, @Nullable Integer revision);
+  }
 
   /** The offsets of a head that covers a sealed log's rows. */
   record Committed(TableRef table, List<Long> offsets) {}
@@ -63,7 +77,7 @@ public final class OwnerNews {
   private final Ingest ingest;
   private final BiFunction<TableRef, Member, Stream<Member>> concerned;
   private final BucketRecords records;
-  private final Function<Read, CompletableFuture<Void>> adopt;
+  private final Adopter adopter;
   private final List<Consumer<Change>> listeners = new ArrayList<>();
 
   OwnerNews(
@@ -71,12 +85,12 @@ public final class OwnerNews {
       Ingest ingest,
       BucketRecords records,
       BiFunction<TableRef, Member, Stream<Member>> concerned,
-      Function<Read, CompletableFuture<Void>> adopt) {
+      Adopter adopter) {
     this.ingest = ingest;
     this.context = context;
     this.concerned = concerned;
     this.records = records;
-    this.adopt = adopt;
+    this.adopter = adopter;
     context
         .peers()
         .serve(HELD, table -> completedFuture(Json.write(held(Json.read(table, TableRef.class)))));
@@ -106,7 +120,8 @@ public final class OwnerNews {
             (body, error) -> error == null ? List.of(Json.read(body, Change[].class)) : List.of());
   }
 
-  private List<Change> held(TableRef table) {
+  /** The buckets of a table that this node takes writes for. */
+  public List<Change> held(TableRef table) {
     return ingest.table(table).stream()
         .flatMap(owned -> owned.buckets().stream())
         .filter(OwnedBucket::accepting)
@@ -125,6 +140,15 @@ public final class OwnerNews {
    * would then read every record.
    */
   public void announce(List<Read> swapped) {
+    announce(swapped, null);
+  }
+
+  /** As {@link #announce(List)}, for buckets of one table that this node has just given up. */
+  public void announceMoved(KnownTable table, List<Read> swapped) {
+    announce(swapped, table);
+  }
+
+  private void announce(List<Read> swapped, @Nullable KnownTable left) {
     List<Read> owned = swapped.stream().filter(read -> read.record().owner() != null).toList();
     List<Change> changes = owned.stream().map(Change::of).toList();
     Set<Member> hearers = new LinkedHashSet<>();
@@ -139,10 +163,14 @@ public final class OwnerNews {
                 Stream.concat(
                     Stream.of(context.self()), concerned.apply(next.getKey(), next.getValue())))
         .forEach(hearers::add);
+    if (left != null && !changes.isEmpty()) {
+      concerned.apply(left.ref(), context.self()).forEach(hearers::add);
+    }
     CompletableFuture<Void> adopted =
         Futures.each(
-            changes.stream().map(Change::owner).distinct().toList(), owner -> give(owner, owned));
-    Bulletin news = new Bulletin(changes, List.of(), List.of());
+            changes.stream().map(Change::owner).distinct().toList(),
+            owner -> give(owner, owned, left));
+    Bulletin news = new Bulletin(changes, List.of(), List.of(), null);
     var _ =
         Futures.within(context.loop(), ADOPTION_MS, "Adopting buckets", adopted)
             .whenComplete(
@@ -153,11 +181,19 @@ public final class OwnerNews {
                         }));
   }
 
-  private CompletableFuture<Void> give(Member owner, List<Read> owned) {
+  private CompletableFuture<Void> give(Member owner, List<Read> owned, @Nullable KnownTable left) {
     List<Read> theirs = owned.stream().filter(read -> read.record().ownedBy(owner)).toList();
     List<Marks.Mark> marks =
         theirs.stream().flatMap(read -> records.takeMarkSeen(read).stream()).toList();
-    return tell(owner, new Bulletin(List.of(), theirs, marks));
+    // A swap that was lost, or a mark that was ahead, shows that this node was no longer the owner.
+    Integer revision =
+        left != null
+                && context.level().allows(Feature.PREPARED_MOVES)
+                && theirs.stream().allMatch(records::isOwnWork)
+                && marks.size() == theirs.size()
+            ? left.revision()
+            : null;
+    return tell(owner, new Bulletin(List.of(), theirs, marks, revision));
   }
 
   /** Tells the owners that these records name of a head that covers a sealed log's rows. */
@@ -198,16 +234,19 @@ public final class OwnerNews {
     }
     bulletin.marks().forEach(records::sawMark);
     bulletin.changes().forEach(this::pass);
-    return Futures.each(bulletin.yours(), this::take);
+    return Futures.each(bulletin.yours(), read -> take(read, bulletin.revision()));
   }
 
-  private CompletableFuture<Void> take(Read read) {
+  private CompletableFuture<Void> take(Read read, @Nullable Integer revision) {
     // It may have been meant for an earlier incarnation at this address.
     if (!context.isSelf(read.record().owner())) {
       return Futures.done();
     }
     context.level().met(read.record().format());
-    return adopt.apply(read).thenRun(() -> pass(Change.of(read))).exceptionally(_ -> null);
+    return adopter
+        .adopt(read, revision)
+        .thenRun(() -> pass(Change.of(read)))
+        .exceptionally(_ -> null);
   }
 
   private void pass(Change change) {

@@ -137,7 +137,9 @@ final class OwnedLogs implements Owner {
   }
 
   private OwnedBucket held(TableRef table, int bucket) {
-    if (ingest.held(table, bucket) instanceof OwnedBucket held && !ingest.log().inDoubt()) {
+    if (ingest.held(table, bucket) instanceof OwnedBucket held
+        && held.isChecked()
+        && !ingest.log().inDoubt()) {
       return held;
     }
     throw notOwner(table, bucket);

@@ -13,6 +13,8 @@ import java.util.function.Consumer;
  * show. This node may have found that revision by itself, before the others.
  *
  * <p>The answer waits, and not the share, which the next change would outdate meanwhile.
+ *
+ * <p>They are also held while the adoption of a bucket that accepts already is being checked.
  */
 final class HeldAnswers {
   private record Held(int revision, Answer answer, Consumer<Answer> sender) {}
@@ -20,6 +22,7 @@ final class HeldAnswers {
   private final OwnedTable table;
   private final OwnedTable.Announced announcements;
   private final Queue<Held> held = new ArrayDeque<>(0);
+  private CompletableFuture<Void> checks = Futures.done();
   private int awaited;
   private int announced;
 
@@ -43,6 +46,17 @@ final class HeldAnswers {
         table.handBack(again, sender);
       }
     };
+  }
+
+  /** The check may fail only once the table is closed. */
+  void holdUntil(CompletableFuture<Void> check) {
+    checks = CompletableFuture.allOf(checks, check);
+    var _ = checks.thenRun(this::release);
+  }
+
+  /** For an answer that goes to another node than the sender's. */
+  <T> CompletableFuture<T> onceChecked(CompletableFuture<T> answer) {
+    return isChecked() ? answer : checks.thenCompose(_ -> answer);
   }
 
   /** Completes once all that are held now have been given. */
@@ -73,15 +87,26 @@ final class HeldAnswers {
   }
 
   private void give(int revision, Answer answer, Consumer<Answer> sender) {
-    if (held.isEmpty() && revision <= announced) {
+    if (held.isEmpty() && isDue(revision)) {
       sender.accept(answer);
     } else {
       held.add(new Held(revision, answer, sender));
+      if (table.closed()) {
+        close();
+      }
     }
   }
 
+  private boolean isDue(int revision) {
+    return revision <= announced && isChecked();
+  }
+
+  private boolean isChecked() {
+    return checks.state() == CompletableFuture.State.SUCCESS;
+  }
+
   private void release() {
-    while (held.peek() instanceof Held next && (next.revision() <= announced || table.closed())) {
+    while (held.peek() instanceof Held next && (isDue(next.revision()) || table.closed())) {
       held.remove();
       next.sender().accept(table.closed() ? Settlement.STOPPED : next.answer());
     }

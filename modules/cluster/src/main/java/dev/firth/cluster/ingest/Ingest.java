@@ -95,8 +95,9 @@ public final class Ingest {
    *
    * @param splitUnder see {@link OwnedBucket#splitUnder}
    * @param check runs beside the reading of the IDs, and prevents the adoption by failing
+   * @return the bucket, if this call has adopted it
    */
-  public CompletableFuture<Void> adopt(
+  public CompletableFuture<Optional<OwnedBucket>> adopt(
       KnownTable known,
       int number,
       long epoch,
@@ -105,33 +106,35 @@ public final class Ingest {
       String recordEtag,
       Supplier<CompletableFuture<Void>> check) {
     if (!mayAdopt(known, number, epoch)) {
-      return Futures.done();
+      return CompletableFuture.completedFuture(Optional.empty());
     }
     return ids.open(known.ref(), number, snapshot, check.get())
-        .thenAccept(
+        .thenApply(
             opened -> {
-              if (mayAdopt(known, number, epoch)) {
-                OwnedTable table =
-                    tables.computeIfAbsent(
-                        known.ref(),
-                        _ ->
-                            new OwnedTable(
-                                context,
-                                known,
-                                log,
-                                admission,
-                                gathering,
-                                new MapOrder(sorts),
-                                taken,
-                                coordinators,
-                                announced));
-                table.add(
-                    new OwnedBucket(
-                        table, number, epoch, splitUnder, recordEtag, opened, snapshot.through()));
-              } else {
+              if (!mayAdopt(known, number, epoch)) {
                 opened.close();
+                return Optional.empty();
               }
+              OwnedTable table = tables.computeIfAbsent(known.ref(), _ -> newTable(known));
+              OwnedBucket bucket =
+                  new OwnedBucket(
+                      table, number, epoch, splitUnder, recordEtag, opened, snapshot.through());
+              table.add(bucket);
+              return Optional.of(bucket);
             });
+  }
+
+  private OwnedTable newTable(KnownTable known) {
+    return new OwnedTable(
+        context,
+        known,
+        log,
+        admission,
+        gathering,
+        new MapOrder(sorts),
+        taken,
+        coordinators,
+        announced);
   }
 
   /** Whether this node owns the bucket, though it may be handing it on. */
@@ -152,7 +155,7 @@ public final class Ingest {
   /** Which of these write IDs a bucket has durably accepted. */
   public CompletableFuture<List<Boolean>> written(OwnedBucket bucket, List<String> writeIds) {
     return Futures.map(writeIds, bucket::knows)
-        .thenCompose(known -> log.durable().thenApply(_ -> known));
+        .thenCompose(known -> bucket.table().durableAndChecked().thenApply(_ -> known));
   }
 
   /** Stops for good taking writes to a table that has been dropped. */

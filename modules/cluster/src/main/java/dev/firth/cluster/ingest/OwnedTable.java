@@ -276,13 +276,18 @@ public final class OwnedTable implements KnownTable.Owner {
   CompletableFuture<Void> durability(String id) {
     CompletableFuture<Void> durable = found.get(id);
     if (durable == null) {
-      durable = log.durable();
+      durable = durableAndChecked();
       found.put(id, durable);
       var _ =
           durable.whenComplete(
               (_, _) -> context.life().after(Timeouts.HOLD_MS, () -> found.remove(id)));
     }
     return durable;
+  }
+
+  /** Completes once all that is logged now may be reported as stored. */
+  CompletableFuture<Void> durableAndChecked() {
+    return answers.onceChecked(log.durable());
   }
 
   /** A schema that splits rows among so many buckets. */

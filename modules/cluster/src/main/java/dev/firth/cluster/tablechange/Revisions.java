@@ -2,12 +2,14 @@ package dev.firth.cluster.tablechange;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.directory.BucketRecords.Read;
 import dev.firth.cluster.directory.Directory;
+import dev.firth.cluster.directory.OwnerNews.Change;
 import dev.firth.cluster.routing.Detours;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
@@ -24,12 +26,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Tells a table's owners of its new revision. It is enough to tell those that the buckets' records
- * name after the change, since any later owner reads the head as it adopts its bucket.
+ * Tells a table's owners of its new revision. It is enough that each bucket has had one owner that
+ * knew it. Any later one reads the head as it adopts the bucket, or is told by the last owner which
+ * revision that knew after its swap.
  */
 public final class Revisions {
   private static final String LEARN = "learn-revision";
@@ -92,18 +97,21 @@ public final class Revisions {
         .whenComplete((_, _) -> round.over = true);
   }
 
+  /** Answers with the buckets that this node still accepts for, once it has read the head. */
   private CompletableFuture<byte[]> learnAsked(byte[] request) {
     Learn learn = Json.read(request, Learn.class);
     if (!learn.incarnation().equals(context.self().id())) {
       return failedFuture(new FirthException(ErrorCode.NOT_OWNER, "This is another incarnation"));
     }
-    return tables.refresh(learn.table()).thenApply(_ -> new byte[0]);
+    return tables
+        .refresh(learn.table())
+        .thenApply(_ -> Json.write(directory.news().held(learn.table())));
   }
 
   /** One announcement. It goes on until each bucket's owner has answered or has been replaced. */
   private final class Round {
     private final TableRef table;
-    private final Map<Peer, CompletableFuture<Void>> told = new HashMap<>();
+    private final Map<Peer, CompletableFuture<Set<Integer>>> told = new HashMap<>();
     private final BitSet done = new BitSet();
 
     /** From the first head that is read. Nobody is told before that, so all learn at least this. */
@@ -154,24 +162,45 @@ public final class Revisions {
       }
       return directory
           .settle(known, read)
-          .thenApply(owned -> requireNonNull(owned.record().owner()).peer())
-          // A letter to an owner that has died would be waited for longer than its takeover.
           .thenCompose(
-              owner ->
+              owned ->
+                  // A letter to an owner that has died would be waited for longer than its
+                  // takeover.
                   Futures.within(
-                      context.loop(), Timeouts.SILENT_MS, "Telling an owner", tell(owner)));
+                          context.loop(),
+                          Timeouts.SILENT_MS,
+                          "Telling an owner",
+                          tell(requireNonNull(owned.record().owner()).peer()))
+                      .thenCompose(
+                          held ->
+                              held.contains(read.bucket())
+                                  ? Futures.done()
+                                  : follow(known, owned)));
     }
 
-    CompletableFuture<Void> tell(Peer node) {
+    /** The owner that was told may have handed the bucket on just before it learned. */
+    private CompletableFuture<Void> follow(KnownTable known, Read told) {
+      return directory
+          .peek(known, told.bucket())
+          .thenCompose(
+              now ->
+                  now.record().epoch() == told.record().epoch()
+                      ? Futures.done()
+                      : tellOwner(known, now));
+    }
+
+    CompletableFuture<Set<Integer>> tell(Peer node) {
       return told.computeIfAbsent(node, this::call);
     }
 
-    private CompletableFuture<Void> call(Peer node) {
+    private CompletableFuture<Set<Integer>> call(Peer node) {
       byte[] request = Json.write(new Learn(node.id(), table));
       return (node.id().equals(context.self().id())
               ? learnAsked(request)
               : detours.call(node, LEARN, request))
-          .thenAccept(_ -> {});
+          // Release 0.6.0 names no buckets.
+          .thenApply(held -> held.length == 0 ? new Change[0] : Json.read(held, Change[].class))
+          .thenApply(held -> Stream.of(held).map(Change::bucket).collect(toSet()));
     }
   }
 }
