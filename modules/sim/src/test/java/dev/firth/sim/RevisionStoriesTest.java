@@ -8,7 +8,9 @@ import dev.firth.runtime.Futures;
 import dev.firth.runtime.api.Access;
 import dev.firth.runtime.api.ApiRequest;
 import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Api;
+import dev.firth.sim.load.Moves;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
@@ -83,26 +85,45 @@ final class RevisionStoriesTest {
         IntStream.range(0, 16).filter(b -> story.owner(b) != committer).findFirst().orElseThrow();
     long before = story.head().table().definition();
 
-    var _ =
-        Futures.enter(
-            committer.loop(),
-            () ->
-                committer
-                    .node()
-                    .catalog()
-                    .handle(
-                        new ApiRequest(
-                            "POST",
-                            List.of(("v1/" + PATH).split("/", -1)),
-                            Map.of(),
-                            Map.of(),
-                            BY_VALUE.getBytes(StandardCharsets.UTF_8),
-                            Access.OPEN)));
+    var _ = changeAt(committer);
     story.until(() -> story.head().table().definition() > before);
     story.faults.crash(committer, FOREVER);
     story.world.run(11_000);
 
     assertThat(tryOldRevision(story, bucket)).isEqualTo(ErrorCode.STALE_REVISION);
+  }
+
+  /** The next owner has read the head before the change, and is slow to read it again. */
+  @Stories
+  void aChangeDuringAMoveReachesTheNextOwnerBeforeItTakesRows(long seed) {
+    for (boolean lastOwnerLearnsInTime : List.of(true, false)) {
+      Story story = new Story(seed, 16);
+      story.writeFor(IntStream.range(0, 16).mapToObj(story::stream).toList(), 6_000);
+      story.world.run(6_000);
+      story.stopReaders();
+      Host committer = story.committer();
+      List<Host> others = story.rig.running().stream().filter(host -> host != committer).toList();
+      Host from = others.getFirst();
+      Host to = others.getLast();
+      // The change must have no other reason to wait for the next owner.
+      List<Integer> theirs =
+          IntStream.range(0, 16).filter(b -> story.owner(b) == to).boxed().toList();
+      theirs.forEach(bucket -> story.move(bucket, committer));
+      int bucket =
+          IntStream.range(0, 16).filter(b -> story.owner(b) == from).findFirst().orElseThrow();
+      story.rig.store().setLatency(5, 10);
+      story.faults.hold(Story.at(from, Step.CLAIM), 700);
+      Moves.order(from, to, story.table.ref(), List.of(bucket));
+      story.world.run(200);
+      story.faults.hold(Story.at(to, Step.READ_HEAD), 1_800);
+      story.faults.hold(Story.at(from, Step.READ_HEAD), lastOwnerLearnsInTime ? 0 : 700);
+
+      CompletableFuture<?> changed = changeAt(committer);
+      story.until(() -> changed.isDone() && story.owner(bucket) == to);
+
+      assertThat(tryOldRevision(story, bucket)).isEqualTo(ErrorCode.STALE_REVISION);
+      story.end();
+    }
   }
 
   @Stories
@@ -188,6 +209,22 @@ final class RevisionStoriesTest {
   }
 
   /** A node that was paused with the request in hand asks for it again. Only one is paused. */
+  private static CompletableFuture<?> changeAt(Host host) {
+    return Futures.enter(
+        host.loop(),
+        () ->
+            host.node()
+                .catalog()
+                .handle(
+                    new ApiRequest(
+                        "POST",
+                        List.of(("v1/" + PATH).split("/", -1)),
+                        Map.of(),
+                        Map.of(),
+                        BY_VALUE.getBytes(StandardCharsets.UTF_8),
+                        Access.OPEN)));
+  }
+
   private static Api.Reply change(Story story) {
     Api.Reply reply = sendChange(story);
     if (!reply.body().toString().contains("was held up")) {
