@@ -72,7 +72,7 @@ final class PreparedMoveStoriesTest {
   @Stories
   void theNewOwnerLogsAtOnceButAnswersNobodyUntilItsMarkIsRaised(long seed) {
     begin(seed);
-    story.faults.hold(raisesMark(), FOREVER);
+    story.faults.hold(PreparedMoveStoriesTest::raisesMark, FOREVER);
     order();
     story.until(this::isAdopted);
 
@@ -133,7 +133,7 @@ final class PreparedMoveStoriesTest {
               at(to, Step.READ_IDS),
               at(from, Step.CLAIM),
               at(to, Step.READ_HEAD).and(_ -> story.owner(bucket) == to),
-              raisesMark(),
+              PreparedMoveStoriesTest::raisesMark,
               at(to, Step.SEGMENT).and(_ -> story.owner(bucket) == to));
       List<Write> sent = new ArrayList<>(List.of(send()));
       story.world.run(story.world.between(0, 100));
@@ -193,7 +193,7 @@ final class PreparedMoveStoriesTest {
         .anyMatch(owned -> owned.bucket() == bucket);
   }
 
-  private Predicate<Request> raisesMark() {
-    return request -> request.writes() && request.key().startsWith(Marks.PREFIX + "buckets/");
+  private static boolean raisesMark(Request request) {
+    return request.writes() && request.key().startsWith(Marks.PREFIX + "buckets/");
   }
 }
