@@ -9,6 +9,7 @@ import dev.firth.cluster.time.ClockDate;
 import dev.firth.ids.IdSnapshot;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
+import dev.firth.runtime.Timing;
 import dev.firth.store.Blob;
 import dev.firth.store.DamagedException;
 import dev.firth.store.Feature;
@@ -129,9 +130,15 @@ public final class BucketRecords {
         .filter(mark -> mark.counter() < read.record().epoch());
   }
 
-  /** Reads the mark of a bucket that is about to leave, which saves its next owner a trip. */
-  public void readMarkAhead(OwnedBucket bucket) {
-    var _ = mark(bucket.table().known().ref(), bucket.number());
+  /**
+   * Reads the marks of buckets that are about to leave, which saves their next owners two trips. It
+   * never fails, and gives up once it can save nothing.
+   */
+  public CompletableFuture<Void> readMarksAhead(List<OwnedBucket> buckets) {
+    CompletableFuture<Void> read =
+        Futures.each(buckets, bucket -> mark(bucket.table().known().ref(), bucket.number()));
+    return Futures.within(context.loop(), 2 * Timing.TRIP_MS, "Reading marks", read)
+        .exceptionally(_ -> null);
   }
 
   void sawMark(Marks.Mark mark) {
