@@ -24,6 +24,7 @@ import dev.firth.tables.StreamTable;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
 import dev.firth.wire.TableRef;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -118,6 +119,13 @@ public final class Directory {
   /** The nodes that have writes for a node's buckets: its cell, and those that have asked. */
   private Stream<Member> concernedWith(TableRef table, Member owner) {
     return Stream.concat(placement.cellOf(owner), wanted.wanting(table).stream());
+  }
+
+  /** The buckets of a table that this incarnation has taken writes for, and does no longer. */
+  public BitSet givenUp(TableRef ref) {
+    return IntStream.range(0, ingest.table(ref).map(table -> table.known().buckets()).orElse(0))
+        .filter(bucket -> ingest.adopted(ref, bucket, 1) && ingest.accepting(ref, bucket) == null)
+        .collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   /** How many buckets are being located now. */

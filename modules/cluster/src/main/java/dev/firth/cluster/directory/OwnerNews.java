@@ -120,8 +120,7 @@ public final class OwnerNews {
             (body, error) -> error == null ? List.of(Json.read(body, Change[].class)) : List.of());
   }
 
-  /** The buckets of a table that this node takes writes for. */
-  public List<Change> held(TableRef table) {
+  private List<Change> held(TableRef table) {
     return ingest.table(table).stream()
         .flatMap(owned -> owned.buckets().stream())
         .filter(OwnedBucket::accepting)

@@ -2,14 +2,12 @@ package dev.firth.cluster.tablechange;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
-import static java.util.stream.Collectors.toSet;
 
 import dev.firth.cluster.Context;
 import dev.firth.cluster.KnownTable;
 import dev.firth.cluster.KnownTables;
 import dev.firth.cluster.directory.BucketRecords.Read;
 import dev.firth.cluster.directory.Directory;
-import dev.firth.cluster.directory.OwnerNews.Change;
 import dev.firth.cluster.routing.Detours;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Json;
@@ -26,10 +24,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Tells a table's owners of its new revision. It is enough that each bucket has had one owner that
@@ -97,7 +93,7 @@ public final class Revisions {
         .whenComplete((_, _) -> round.over = true);
   }
 
-  /** Answers with the buckets that this node still accepts for, once it has read the head. */
+  /** Answers with the buckets that this node has given up by the time that it has read the head. */
   private CompletableFuture<byte[]> learnAsked(byte[] request) {
     Learn learn = Json.read(request, Learn.class);
     if (!learn.incarnation().equals(context.self().id())) {
@@ -105,13 +101,13 @@ public final class Revisions {
     }
     return tables
         .refresh(learn.table())
-        .thenApply(_ -> Json.write(directory.news().held(learn.table())));
+        .thenApply(_ -> directory.givenUp(learn.table()).toByteArray());
   }
 
   /** One announcement. It goes on until each bucket's owner has answered or has been replaced. */
   private final class Round {
     private final TableRef table;
-    private final Map<Peer, CompletableFuture<Set<Integer>>> told = new HashMap<>();
+    private final Map<Peer, CompletableFuture<BitSet>> told = new HashMap<>();
     private final BitSet done = new BitSet();
 
     /** From the first head that is read. Nobody is told before that, so all learn at least this. */
@@ -172,10 +168,7 @@ public final class Revisions {
                           "Telling an owner",
                           tell(requireNonNull(owned.record().owner()).peer()))
                       .thenCompose(
-                          held ->
-                              held.contains(read.bucket())
-                                  ? Futures.done()
-                                  : follow(known, owned)));
+                          left -> left.get(read.bucket()) ? follow(known, owned) : Futures.done()));
     }
 
     /** The owner that was told may have handed the bucket on just before it learned. */
@@ -189,18 +182,17 @@ public final class Revisions {
                       : tellOwner(known, now));
     }
 
-    CompletableFuture<Set<Integer>> tell(Peer node) {
+    CompletableFuture<BitSet> tell(Peer node) {
       return told.computeIfAbsent(node, this::call);
     }
 
-    private CompletableFuture<Set<Integer>> call(Peer node) {
+    private CompletableFuture<BitSet> call(Peer node) {
       byte[] request = Json.write(new Learn(node.id(), table));
       return (node.id().equals(context.self().id())
               ? learnAsked(request)
               : detours.call(node, LEARN, request))
-          // Release 0.6.0 names no buckets.
-          .thenApply(held -> held.length == 0 ? new Change[0] : Json.read(held, Change[].class))
-          .thenApply(held -> Stream.of(held).map(Change::bucket).collect(toSet()));
+          // Release 0.6.0 names none, and its buckets' next owners read the head.
+          .thenApply(BitSet::valueOf);
     }
   }
 }
