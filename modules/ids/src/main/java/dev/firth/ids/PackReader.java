@@ -16,9 +16,10 @@ import java.util.concurrent.CompletableFuture;
  */
 final class PackReader {
   private static final int PAGE_BYTES = 1 << 20;
+  private static final long PAGE_LIFE_MS = 1_000;
 
   /** What was read ahead must outlast the last bundles of a move, even under a backlog. */
-  private static final long PAGE_LIFE_MS = 3_000;
+  private static final long READ_AHEAD_MS = 3_000;
 
   private record Page(String key, long number) {}
 
@@ -28,11 +29,20 @@ final class PackReader {
   private final Map<Page, CompletableFuture<byte[]>> pages = new LinkedHashMap<>();
   private final Map<Block, CompletableFuture<byte[]>> blocks = new LinkedHashMap<>();
   private long keptBytes;
+  private long keepUntilMs = Long.MIN_VALUE;
 
   PackReader(Loop loop, Storage storage, long maxKeptBytes) {
     this.loop = loop;
     this.storage = storage;
     this.maxKeptBytes = maxKeptBytes;
+  }
+
+  /**
+   * Keeps the present pages for longer, as the buckets that they are read for have yet to be
+   * opened.
+   */
+  void keepPages() {
+    keepUntilMs = loop.nowMs() + READ_AHEAD_MS;
   }
 
   /** Reads one block and nothing around it. */
@@ -91,12 +101,20 @@ final class PackReader {
       return;
     }
     keptBytes += bytes;
-    loop.schedule(
-        PAGE_LIFE_MS,
-        () -> {
-          pages.remove(page);
-          keptBytes -= bytes;
-        });
+    loop.schedule(PAGE_LIFE_MS, () -> expire(page, bytes));
+  }
+
+  private void expire(Page page, int bytes) {
+    if (loop.nowMs() < keepUntilMs) {
+      loop.schedule(keepUntilMs - loop.nowMs(), () -> drop(page, bytes));
+    } else {
+      drop(page, bytes);
+    }
+  }
+
+  private void drop(Page page, int bytes) {
+    pages.remove(page);
+    keptBytes -= bytes;
   }
 
   CompletableFuture<byte[]> range(String key, long position, int length) {

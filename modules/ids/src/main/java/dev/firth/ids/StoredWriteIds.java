@@ -106,9 +106,9 @@ public final class StoredWriteIds implements WriteIds, AutoCloseable {
             });
   }
 
-  /** The reader keeps the pages. */
   @Override
   public CompletableFuture<Void> readAhead(List<IdSnapshot.Run> runs) {
+    reader.keepPages();
     return Futures.map(runs, this::readDirectory)
         .thenCompose(read -> readFilters(read, (_, _) -> {}));
   }
