@@ -24,6 +24,7 @@ final class FlushJob {
   long throughMs;
   long tie;
   long bytes;
+  long usedBytes;
   long cost;
   long cutMs;
   long encodedMs;

@@ -204,6 +204,11 @@ public final class Section {
     return memoryBytes;
   }
 
+  /** The part of its memory that holds rows and entries. */
+  public int usedBytes() {
+    return rowBytes + entries.position();
+  }
+
   /** Those that it has entries in, or takes entries back from. */
   BitSet buckets() {
     return buckets;

@@ -16,6 +16,7 @@ import dev.firth.wire.Share;
 import dev.firth.wire.TableName;
 import dev.firth.wire.TableRef;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -195,14 +196,52 @@ class BacklogTest {
 
   @Test
   void aFillingWindowCutsFlushesSmallerBeforeItHoldsAnythingBack() {
-    assertThat(backlog.flushEarly(31 * MB, 31 * MB)).isFalse();
-    assertThat(backlog.flushEarly(32 * MB, 32 * MB)).isTrue();
+    assertThat(backlog.flushEarly(31 * MB, 31 * MB, 100, 1_000)).isFalse();
+    assertThat(backlog.flushEarly(32 * MB, 32 * MB, 100, 1_000)).isTrue();
 
     flooded.owe(50 * MB);
 
-    assertThat(backlog.flushEarly(2 * MB, 2 * MB)).isTrue();
-    assertThat(backlog.flushEarly(MB, MB)).isFalse();
+    assertThat(backlog.flushEarly(2 * MB, 2 * MB, 100, 1_000)).isTrue();
+    assertThat(backlog.flushEarly(MB, MB, 100, 1_000)).isFalse();
     assertThat(backlog.room()).isPositive();
+  }
+
+  @Test
+  void aShortageOfMemoryCutsFlushesByTheirBytesAndNotByTheirCost() {
+    flooded.hold(context.bufferBytes() / 2 + 1);
+
+    assertThat(backlog.flushEarly(MB, 8 * MB, 100, 1_000)).isFalse();
+    assertThat(backlog.flushEarly(3 * MB, 3 * MB, 100, 1_000)).isTrue();
+  }
+
+  @Test
+  void aTicksRowsLeaveNoScrapWhateverTheirRate() {
+    for (long tickMb = 1; tickMb <= 200; tickMb++) {
+      List<Long> flushes = flushesOfATick(tickMb * MB);
+
+      assertThat(flushes).allMatch(bytes -> bytes <= 36 * MB);
+      if (tickMb <= 26) {
+        assertThat(flushes).hasSize(1);
+      } else {
+        assertThat(flushes).as("of %d MB", tickMb).allMatch(bytes -> bytes >= 10 * MB);
+      }
+    }
+  }
+
+  /** The sizes of the flushes that rows are cut into, if they come steadily in 60 segments. */
+  private List<Long> flushesOfATick(long tickBytes) {
+    List<Long> flushes = new ArrayList<>();
+    long bytes = 0;
+    long ageMs = 0;
+    for (long leftMs = 1_785; leftMs > 0; leftMs -= 30) {
+      bytes += tickBytes / 60;
+      if (leftMs < 30 || backlog.flushEarly(bytes, bytes, ageMs, leftMs)) {
+        flushes.add(bytes);
+        bytes = 0;
+      }
+      ageMs = bytes == 0 ? 0 : ageMs + 30;
+    }
+    return flushes;
   }
 
   /** Starts a flush, which ends when the result is completed. */
