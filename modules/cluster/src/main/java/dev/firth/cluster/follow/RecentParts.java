@@ -112,7 +112,7 @@ final class RecentParts {
   /** Writers wait for nothing here: rows that cannot be copied at once are left to the store. */
   void add(Section section) {
     FollowedPart part = addStored(section.ref());
-    if (cache.copying.admits(section.memoryBytes())) {
+    if (cache.copying.admits(section.usedBytes())) {
       Section shared = section.retained();
       Set<Integer> wanted = followed;
       fill(
@@ -120,7 +120,7 @@ final class RecentParts {
           cache
               .copying
               .run(
-                  section.memoryBytes(),
+                  section.usedBytes(),
                   () -> context.loop().serve(() -> Contents.of(shared.rows(), wanted)))
               .whenComplete((_, _) -> shared.release()));
     }

@@ -36,6 +36,15 @@ public final class Section {
   private long wallMs;
   private boolean aborted;
 
+  /** The table's section before this one, until this one has rows. */
+  private @Nullable Section before;
+
+  /** The rows that the section before had, which this one is likely to match. */
+  private int expectedBytes;
+
+  /** The whole size of the last chunk, of which this section may have only the end. */
+  private int lastChunkBytes;
+
   Section(TableRef table, PartId id, @Nullable Note note) {
     this.table = table;
     this.ref = new PartRef(id, Map.of());
@@ -45,13 +54,21 @@ public final class Section {
     }
   }
 
+  /** Goes on in the spare room of the table's last section, to which nothing more is appended. */
+  void follow(@Nullable Section last) {
+    before = last;
+    if (last != null) {
+      last.before = null;
+      expectedBytes = last.rowBytes;
+    }
+  }
+
   /** {@code digest} is that of the whole write, or {@link Digest#NONE} if this is all of it. */
   Entry append(Share share, long epoch, long offset, long digest, ByteBufAllocator allocator) {
     int length = share.rows().remaining();
     if (length > 0 && (chunks.isEmpty() || chunks.getLast().writableBytes() < length)) {
-      int size = chunkBytes(length);
-      chunks.add(allocator.ioBuffer(size, size));
-      memoryBytes += size;
+      chunks.add(chunkFor(length, allocator));
+      before = null;
     }
     if (entries.remaining() < Entry.MAX_BYTES) {
       entries = ByteBuffer.allocate(entries.capacity() * 2).put(entries.flip());
@@ -84,9 +101,29 @@ public final class Section {
     return entry;
   }
 
+  /** Spare room has been counted by the section that allocated it. */
+  private ByteBuf chunkFor(int shareBytes, ByteBufAllocator allocator) {
+    if (before != null && before.canSpare(shareBytes)) {
+      ByteBuf last = before.chunks.getLast();
+      lastChunkBytes = before.lastChunkBytes;
+      return last.retainedSlice(last.writerIndex(), last.writableBytes()).clear();
+    }
+    lastChunkBytes = chunkBytes(shareBytes);
+    memoryBytes += lastChunkBytes;
+    return allocator.ioBuffer(lastChunkBytes, lastChunkBytes);
+  }
+
+  /** Only a busy table passes a chunk on, or a trickle could keep it long after it was counted. */
+  private boolean canSpare(int bytes) {
+    return !chunks.isEmpty()
+        && chunks.getLast().writableBytes() >= bytes
+        && rowBytes >= lastChunkBytes / 4;
+  }
+
   /** Doubling keeps a quiet table's single share nearly exact, and a busy table's chunks few. */
   private int chunkBytes(int shareBytes) {
-    int size = Math.max(shareBytes, Math.min(Integer.highestOneBit(rowBytes), Limits.BLOCK_BYTES));
+    int likely = Integer.highestOneBit(Math.max(rowBytes, expectedBytes));
+    int size = Math.max(shareBytes, Math.min(likely, Limits.BLOCK_BYTES));
     boolean fitsBlock = size > Limits.LEAST_BLOCK_BYTES / 2 && size < Limits.BLOCK_BYTES;
     return fitsBlock ? 2 * Integer.highestOneBit(size - 1) : size;
   }
