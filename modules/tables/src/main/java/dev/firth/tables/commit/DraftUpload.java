@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  * @param <D> a draft
  */
 final class DraftUpload<D> {
-  private static final int MOST_DRAFTS = 3;
+  private static final int MOST_DRAFTS = 4;
 
   private final Context context;
   private final Function<D, Map<String, byte[]>> files;
@@ -48,9 +48,10 @@ final class DraftUpload<D> {
     long bytes = objects.values().stream().mapToLong(file -> file.length).sum();
     long startMs = loop.nowMs();
     boolean first = drafts++ == 0;
-    // Each put's own hedge, to the same key, gets its trip first.
+    // Each put's own hedge, to the same key, gets its trip first, unless it is keys that are slow.
+    long hedgeMs = storage.hasSlowParts() ? 0 : Timing.TRIP_MS;
     Loop.Timer overdue =
-        loop.schedule(Hedges.slowAfterMs(bytes) + Timing.TRIP_MS, () -> maybeRedraft(bytes));
+        loop.schedule(Hedges.slowAfterMs(bytes) + hedgeMs, () -> maybeRedraft(bytes));
     return storage
         .putAll(objects)
         .whenComplete((_, _) -> overdue.cancel())
