@@ -102,7 +102,7 @@ final class CostedLoop implements Loop {
     double kernel = cores.getOrDefault("network", 0.0);
     double all = cores.values().stream().mapToDouble(Double::doubleValue).sum();
     double needed = all - kernel - cores.getOrDefault("background", 0.0);
-    double available = Math.max(0.01, machine.hardware().cores() - kernel);
+    double available = Math.max(0.01, machine.processor.cores() - kernel);
     double waiting = (thread.waitedUs() - measuredWaitUs) / elapsedUs;
     measuredWaitUs = thread.waitedUs();
     double loop = cores.getOrDefault(thread.name, 0.0) + waiting;

@@ -44,7 +44,16 @@ final class CostedPeers implements Peers {
     long bytes = (long) message.length * machine.scale;
     CompletableFuture<Void> carried = new CompletableFuture<>();
     Runnable arrived = () -> machine.protocol.execute(() -> carried.complete(null));
-    machine.outbound.carry(peer, bytes, 1, () -> peer.inbound.carry(machine, bytes, 1, arrived));
+    Runnable send =
+        () ->
+            machine.outbound.carry(
+                peer, bytes, 1, () -> peer.inbound.carry(machine, bytes, 1, arrived));
+    long narrowMs = Math.max(machine.peerLink.take(bytes), peer.peerLink.take(bytes));
+    if (narrowMs == 0) {
+      send.run();
+    } else {
+      machine.world.after(narrowMs, send);
+    }
     return Futures.within(machine.host.loop(), timeoutMs, "A call to " + url, carried)
         .thenCompose(_ -> call(url, operation, message, timeoutMs));
   }

@@ -52,6 +52,10 @@ final class Link {
     kernel.execute(this::carryNext);
   }
 
+  void limitTo(double mbPerS) {
+    wire.setRate(mbPerS * 1e6);
+  }
+
   /** Drops what a closed connection has not yet sent. */
   void forget(Object connection) {
     if (queues.remove(connection) instanceof Queue<Message> unsent) {

@@ -24,6 +24,7 @@ public final class Machine {
   final Processor processor;
   final Link inbound;
   final Link outbound;
+  final Capacity peerLink;
   final OpenFiles files = new OpenFiles();
   final FileMeter allocator;
   final SimThread protocol;
@@ -46,6 +47,7 @@ public final class Machine {
     processor = new Processor(world, host, hardware, free.loop());
     inbound = new Link(world, processor, hardware, Prices.NETWORK_RECEIVE_BYTE);
     outbound = new Link(world, processor, hardware, Prices.NETWORK_SEND_BYTE);
+    peerLink = new Capacity(world, Double.POSITIVE_INFINITY);
     allocator = new FileMeter(free.allocator());
     int cores = (int) Math.ceil(hardware.cores());
     protocol = processor.newThread("protocol", NORMAL);
@@ -75,6 +77,22 @@ public final class Machine {
 
   public Hardware hardware() {
     return hardware;
+  }
+
+  /** Leaves it only this part of its cores. */
+  public void limitCpu(double part) {
+    processor.limitTo(part);
+  }
+
+  /** Leaves it only so much of its link, each way. */
+  public void limitLink(double mbPerS) {
+    inbound.limitTo(mbPerS);
+    outbound.limitTo(mbPerS);
+  }
+
+  /** Makes the rows that it sends to other nodes, and those that it gets, share a narrow way. */
+  public void limitPeerLink(double mbPerS) {
+    peerLink.setRate(mbPerS * 1e6);
   }
 
   /** Notes that its host has stopped it for so long. */

@@ -23,6 +23,7 @@ final class Processor {
   private final List<SimThread> wanting = new ArrayList<>();
   private final SimThread compiler;
   private double uncompiledUs;
+  private double cores;
   private boolean ticking;
 
   /** Tasks run through {@code process}, which holds them while it is paused. */
@@ -31,6 +32,7 @@ final class Processor {
     this.host = host;
     this.hardware = hardware;
     this.process = process;
+    this.cores = hardware.cores();
     this.uncompiledUs = hardware.warm() ? 0 : Prices.COMPILING;
     this.compiler = newThread("compiler", 1);
   }
@@ -39,6 +41,14 @@ final class Processor {
     SimThread thread = new SimThread(name, weight, this, process);
     threads.add(thread);
     return thread;
+  }
+
+  double cores() {
+    return cores;
+  }
+
+  void limitTo(double part) {
+    cores = part * hardware.cores();
   }
 
   /** Has the cores shared out from the next millisecond on. */
@@ -95,7 +105,7 @@ final class Processor {
       }
     }
     wanting.sort((a, b) -> Double.compare(a.wantedUs() / a.weight, b.wantedUs() / b.weight));
-    double leftUs = hardware.cores() * TICK_US;
+    double leftUs = cores * TICK_US;
     for (SimThread thread : wanting) {
       double givenUs = Math.min(thread.wantedUs(), leftUs * thread.weight / weights);
       leftUs -= givenUs;

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -130,17 +131,25 @@ final class Trial {
    * of some tens of milliseconds. That is no fault, so no node may be deposed for it.
    */
   void stealCpu(double most) {
-    rig.running().forEach(host -> steal(host, most * Math.pow(world.random().nextDouble(), 2)));
+    for (Host host : rig.running()) {
+      double part = most * Math.pow(world.random().nextDouble(), 2);
+      steal(host, () -> part);
+    }
   }
 
-  private void steal(Host host, double part) {
+  /** The same for one machine, and a part that may change. */
+  void steal(Host host, DoubleSupplier part) {
     long stoppedMs = 1 + (long) (30 * world.random().nextExponential());
     host.pause();
     if (datacenter.running(host.name()) instanceof Machine machine) {
       machine.withhold(stoppedMs);
     }
     world.after(stoppedMs, host::resume);
-    world.after((long) (stoppedMs / Math.max(part, 0.02)), () -> steal(host, part));
+    world.after((long) (stoppedMs / Math.max(part.getAsDouble(), 0.02)), () -> steal(host, part));
+  }
+
+  Machine machineOf(Host host) {
+    return requireNonNull(datacenter.running(host.name()));
   }
 
   /** Starts further nodes at once, of which the clients have not been told. */
@@ -207,6 +216,12 @@ final class Trial {
         Moves.order(from, to, requireNonNull(refs.get(table)), List.of(bucket.number));
       }
     }
+  }
+
+  /** Has robots and gateways alike write at a multiple of their usual rate from now on. */
+  void setLevel(double level) {
+    robots.setLevel(level);
+    gateways.setLevel(level);
   }
 
   Bucket hottest() {
@@ -318,8 +333,7 @@ final class Trial {
         "progress",
         () -> "only " + tables.size() + " tables were made");
     for (int step = 1; step <= 30; step++) {
-      robots.setLevel(Math.min(1, step / 10.0));
-      gateways.setLevel(Math.min(1, step / 10.0));
+      setLevel(Math.min(1, step / 10.0));
       world.run(plan.site().warmUpMs() / 30);
     }
   }

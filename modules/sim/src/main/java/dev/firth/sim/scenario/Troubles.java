@@ -66,6 +66,22 @@ final class Troubles {
             request -> request.from() == host && Step.of(request) == Step.SEGMENT, 800, 1_200, ms);
   }
 
+  /** It is left with a part of its CPU for good. */
+  static void starve(Trial trial, Host host, double part) {
+    var _ = trial.strike(host, "is left with " + part + " of its CPU");
+    trial.machineOf(host).limitCpu(part);
+  }
+
+  static void narrowLink(Trial trial, Host host, double mbPerS) {
+    var _ = trial.strike(host, "has a link of " + mbPerS + " MB/s");
+    trial.machineOf(host).limitLink(mbPerS);
+  }
+
+  static void narrowPeerLink(Trial trial, Host host, double mbPerS) {
+    var _ = trial.strike(host, "reaches its peers at " + mbPerS + " MB/s");
+    trial.machineOf(host).limitPeerLink(mbPerS);
+  }
+
   /** Every put of the next segment of its log fails. */
   static void failSegment(Trial trial, Host host, long ms) {
     Set<String> first = new HashSet<>();

@@ -39,6 +39,7 @@ public final class World {
   }
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final long seed;
   private final SplittableRandom random;
   private final @Nullable PrintStream trace;
   private final Map<String, Long> marks = new TreeMap<>();
@@ -50,6 +51,7 @@ public final class World {
   private String running = "";
 
   public World(long seed, @Nullable PrintStream trace) {
+    this.seed = seed;
     this.random = new SplittableRandom(seed);
     this.trace = trace;
   }
@@ -121,6 +123,10 @@ public final class World {
     if (violation != null) {
       throw violation;
     }
+  }
+
+  public long seed() {
+    return seed;
   }
 
   /** Counts a situation, so that tests can show that seeds reach it. */
