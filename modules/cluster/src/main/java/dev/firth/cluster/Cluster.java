@@ -13,6 +13,7 @@ import dev.firth.cluster.membership.RejoinBackoff;
 import dev.firth.cluster.membership.StallMeter;
 import dev.firth.cluster.membership.Upgrade;
 import dev.firth.cluster.placement.Placement;
+import dev.firth.cluster.placement.Probation;
 import dev.firth.cluster.tablechange.Closer;
 import dev.firth.cluster.time.ClusterClock;
 import dev.firth.runtime.Futures;
@@ -90,6 +91,7 @@ public final class Cluster implements Writes {
   private final CompletableFuture<Throwable> turnedAway = new CompletableFuture<>();
   private final ClusterOwners owners = new ClusterOwners(this);
   private final StallMeter stalls;
+  private final Probation probation;
   private final RejoinBackoff comeback;
   private final OwnAddress address;
   private final ClusterIdentity identity;
@@ -112,6 +114,7 @@ public final class Cluster implements Writes {
     this.lastHeartbeat = new LastHeartbeat(world.loop(), world.storage());
     this.pastLives = new PastLives(world.loop(), world.storage());
     this.stalls = new StallMeter(world.loop(), settings.patient());
+    this.probation = new Probation(world.loop());
     this.comeback = new RejoinBackoff(world.loop(), stalls);
     this.address = new OwnAddress(world.loop(), world.peers(), settings.url());
     this.identity = new ClusterIdentity(world.storage());
@@ -428,7 +431,8 @@ public final class Cluster implements Writes {
     // This comes before the endings that drop its writes.
     context.life().onEnd(_ -> pastLives.inherit(current.status()));
     Heartbeat heartbeat = new Heartbeat(context, world.pulseLoop(), world.pulseStore());
-    return new Incarnation(context, heartbeat, stalls, known, owners, world.upgrade(), settings);
+    return new Incarnation(
+        context, heartbeat, stalls, probation, known, owners, world.upgrade(), settings);
   }
 
   private void join() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param uploadSlots bounds the files of large flushes that are being encoded or uploaded
  * @param encodedColumns bounds the columns of the flushes whose first files are being encoded
  * @param swollenBatches bounds the batches of files that nulls make far larger than their rows
+ * @param rowCalls times the calls that carry rows to other nodes
  */
 public record Context(
     Member self,
@@ -34,7 +35,8 @@ public record Context(
     boolean patient,
     Gate uploadSlots,
     Gate encodedColumns,
-    Gate swollenBatches) {
+    Gate swollenBatches,
+    RowCalls rowCalls) {
   /** At 125 ms a put, this stores the 10,000 files of the largest write in 2.5 s. */
   private static final int UPLOAD_SLOTS = 512;
 
@@ -72,7 +74,8 @@ public record Context(
         patient,
         new Gate(UPLOAD_SLOTS),
         new Gate(ENCODED_COLUMNS),
-        new Gate(Math.max(1, loop.heap().heapBytes() / HEAP_PER_SWOLLEN_BATCH)));
+        new Gate(Math.max(1, loop.heap().heapBytes() / HEAP_PER_SWOLLEN_BATCH)),
+        new RowCalls(loop));
   }
 
   public Level level() {

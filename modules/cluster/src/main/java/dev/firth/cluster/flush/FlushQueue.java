@@ -3,8 +3,10 @@ package dev.firth.cluster.flush;
 import static java.util.Comparator.comparingLong;
 
 import dev.firth.runtime.Loop;
+import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -20,12 +22,17 @@ final class FlushQueue {
    */
   private static final long START_BY_MS = 6_000;
 
-  private record Waiter(long sinceMs, long number, long cost, CompletableFuture<Void> turn) {}
+  private record Waiter(
+      long sinceMs, long arrivedMs, long number, long cost, CompletableFuture<Void> turn) {}
 
   private final Loop loop;
   private final LongSupplier limit;
   private final Queue<Waiter> waiting =
       new PriorityQueue<>(comparingLong(Waiter::sinceMs).thenComparingLong(Waiter::number));
+
+  /** The flushes that have neither ended nor been overtaken, in the order in which they came. */
+  private final NavigableSet<Waiter> timed = new TreeSet<>(comparingLong(Waiter::number));
+
   private long count;
   private long running;
 
@@ -37,10 +44,11 @@ final class FlushQueue {
 
   /** Runs a flush in its turn. Its oldest row has been durable since {@code sinceMs}. */
   <T> CompletableFuture<T> run(long cost, long sinceMs, Supplier<CompletableFuture<T>> flush) {
-    Waiter waiter = new Waiter(sinceMs, count++, cost, new CompletableFuture<>());
+    Waiter waiter = new Waiter(sinceMs, loop.nowMs(), count++, cost, new CompletableFuture<>());
     waiting.add(waiter);
+    timed.add(waiter);
     CompletableFuture<T> result =
-        waiter.turn().thenCompose(_ -> flush.get()).whenComplete((_, _) -> end(cost));
+        waiter.turn().thenCompose(_ -> flush.get()).whenComplete((_, _) -> end(waiter));
     startNext();
     if (!waiter.turn().isDone()) {
       Loop.Timer due = loop.schedule(sinceMs + START_BY_MS - loop.nowMs(), this::startNext);
@@ -63,8 +71,17 @@ final class FlushQueue {
     }
   }
 
-  private void end(long cost) {
-    running -= cost;
+  /**
+   * For how long the oldest flush has been here. One that a later flush of about its size has
+   * overtaken does not count: it has met a slow server, which says nothing of this node.
+   */
+  long waitMs() {
+    return timed.isEmpty() ? 0 : loop.nowMs() - timed.first().arrivedMs();
+  }
+
+  private void end(Waiter ended) {
+    running -= ended.cost();
+    timed.headSet(ended, true).removeIf(earlier -> earlier.cost() <= 2 * ended.cost());
     if (!waiting.isEmpty()) {
       loop.execute(this::startNext);
     }

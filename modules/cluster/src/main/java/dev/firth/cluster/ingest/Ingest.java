@@ -280,6 +280,11 @@ public final class Ingest {
     return busy;
   }
 
+  /** How long work has waited for this node, and not for any other, since this was last asked. */
+  public long takeWaitMs() {
+    return Math.max(admission.takeWaitMs(), backlog().waitMs());
+  }
+
   /** Whether the node was nearly full in the last second. */
   public boolean shortOfRoom() {
     return busy > Usage.SHORT_OF_ROOM;

@@ -17,8 +17,9 @@ import java.util.stream.Stream;
 
 /**
  * Shares out the buckets of a node that has died or is leaving among the rest of its cell, in
- * proportion to their room. What does not fit there goes to other nodes. It is a pure function of
- * the plan and of who is ready, so the shares of nodes that leave together add up evenly.
+ * proportion to their room. What does not fit there goes to other nodes. Nodes that the plan avoids
+ * get nothing, unless they are most. It is a pure function of the plan and of who is ready, so the
+ * shares of nodes that leave together add up evenly.
  */
 final class Deal {
   /** The planner would have to relieve a cell that is fuller than this. */
@@ -106,7 +107,9 @@ final class Deal {
     long lost =
         cell.stream().filter(url -> weights.containsKey(url) && !staying.contains(url)).count();
     share = 1.0 / Math.max(1, lost);
-    for (Member node : others.stream().sorted(comparingLong(this::rank)).toList()) {
+    List<Member> sound = others.stream().filter(node -> !plan.avoids(node.url())).toList();
+    List<Member> takers = 2 * sound.size() < others.size() ? others : sound;
+    for (Member node : takers.stream().sorted(comparingLong(this::rank)).toList()) {
       if (cell.contains(node.url())) {
         mates.add(new Taker(node));
       } else if (outsiders.size() < Plan.NEW_CELL) {

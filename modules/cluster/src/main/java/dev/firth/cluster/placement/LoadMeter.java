@@ -9,8 +9,9 @@ import dev.firth.tables.StreamTable;
 import dev.firth.wire.Timeouts;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
-/** Measures this node for its {@link Report}. */
+/** Measures this node for its {@link Report} and its {@link Pace}. */
 final class LoadMeter {
   static final long SAMPLE_MS = 1_000;
 
@@ -25,7 +26,9 @@ final class LoadMeter {
 
   private final Context context;
   private final Ingest ingest;
+  private final Probation probation;
   private final double[] recent = new double[FULL_SAMPLES];
+  private Pace pace;
   private double busy;
   private double load;
   private int samples;
@@ -33,9 +36,26 @@ final class LoadMeter {
   private long handedMs = Long.MIN_VALUE / 2;
   private long stalledMs = Long.MIN_VALUE / 2;
 
-  LoadMeter(Context context, Ingest ingest) {
+  LoadMeter(Context context, Ingest ingest, Probation probation) {
     this.context = context;
     this.ingest = ingest;
+    this.probation = probation;
+    this.pace = new Pace(context.self(), Usage.NONE, 0, Map.of(), probation.lasts());
+  }
+
+  Pace pace() {
+    return pace;
+  }
+
+  /** A patient node's waits are other tests' doing. */
+  void samplePace() {
+    long waitMs = ingest.takeWaitMs();
+    Map<String, Long> callsMs = context.rowCalls().takeLongestMs();
+    if (!context.patient()) {
+      Usage usage =
+          new Usage(ingest.lastLoad(), Math.max(ingest.busy(), context.loop().utilization()));
+      pace = new Pace(context.self(), usage, waitMs, callsMs, probation.lasts());
+    }
   }
 
   void sample() {
@@ -76,7 +96,8 @@ final class LoadMeter {
         ingest.tables().stream()
             .filter(table -> !table.buckets().isEmpty() && !table.closed())
             .map(LoadMeter::describe)
-            .toList());
+            .toList(),
+        pace);
   }
 
   private static Report.Part describe(OwnedTable table) {

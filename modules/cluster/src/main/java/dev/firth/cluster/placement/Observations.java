@@ -43,7 +43,7 @@ final class Observations {
   private static final long LIGHT_LOAD = 16_000_000;
 
   /** About a hundred small writes a second. */
-  private static final long LEAST_LOAD = 1_000_000;
+  static final long LEAST_LOAD = 1_000_000;
 
   /** An owner's segments, files and commits, as load. They take about a tenth of two cores. */
   private static final long OWNER_OVERHEAD = 8_000_000;
@@ -70,6 +70,7 @@ final class Observations {
     long startedMs = Long.MIN_VALUE / 2;
     long neededMs;
     int fullReports;
+    boolean late;
     boolean rush;
     double load;
     double busy;
@@ -87,12 +88,17 @@ final class Observations {
 
     /** A merge or a burst may fill a node for a few seconds, which is no reason for a move. */
     boolean full() {
-      return fullReports > 3;
+      return late || fullReports > 3;
+    }
+
+    /** A node that is late has no room, whatever its CPU does. */
+    double busy() {
+      return late ? 1 : busy;
     }
 
     /** What it is taken to be offered, as a multiple of what it accepts. */
     double pressure() {
-      return 1 + UNSEEN * Math.max(0, busy - Usage.FULL) / (1 - Usage.FULL);
+      return 1 + UNSEEN * Math.max(0, busy() - Usage.FULL) / (1 - Usage.FULL);
     }
 
     double work() {
@@ -127,13 +133,15 @@ final class Observations {
   }
 
   private final int scale;
+  private final Lateness lateness;
   private Set<String> urls = Set.of();
   private long changedMs;
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   private final Map<TableRef, Table> tables = new LinkedHashMap<>();
 
-  Observations(int scale) {
+  Observations(int scale, Lateness lateness) {
     this.scale = scale;
+    this.lateness = lateness;
   }
 
   void add(Report report, long nowMs) {
@@ -209,6 +217,13 @@ final class Observations {
     }
   }
 
+  /** Notes that a node is about to give way, before its silence can show that. */
+  void unsettle(Member member, long nowMs) {
+    if (nodes.get(member.id()) instanceof Node node) {
+      node.unsettledUntilMs = Math.max(node.unsettledUntilMs, nowMs + LATE_MS);
+    }
+  }
+
   /** The node that has a narrow table. */
   Optional<Member> ownerOf(TableRef ref) {
     return Optional.ofNullable(tables.get(ref))
@@ -237,6 +252,7 @@ final class Observations {
     if (2 * reporting <= addresses) {
       return Optional.empty();
     }
+    live.forEach((url, node) -> node.late = lateness.isLate(url));
     double typical =
         Math.max((double) LEAST_LOAD / scale, typicalCapacity(List.copyOf(live.values())));
     for (Plan.Cell cell : plan.cells()) {
@@ -300,20 +316,22 @@ final class Observations {
     double capacity =
         node.work() < typical * PRIOR_BUSY / 2
             ? assumed
-            : (node.work() + assumed * PRIOR_BUSY) / (node.busy + PRIOR_BUSY);
+            : (node.work() + assumed * PRIOR_BUSY) / (node.busy() + PRIOR_BUSY);
     boolean unproven = nowMs - node.startedMs < WARMING_MS;
     // Much of a node's CPU goes on calls and packets whatever its load, so one with little load
     // would seem slow, and never be given more.
-    if (!unproven && node.busy < Usage.SHORT_OF_ROOM) {
+    if (!unproven && node.busy() < Usage.SHORT_OF_ROOM) {
       capacity = Math.max(capacity, assumed);
     }
     // A node without load does work for others, which it would leave to them if it had some.
-    double busy = node.load < 1 && !node.full() ? Math.min(node.busy, PRIOR_BUSY) : node.busy;
+    double busy = node.load < 1 && !node.full() ? Math.min(node.busy, PRIOR_BUSY) : node.busy();
     return new Survey.Node(
         node.member.url(),
         capacity,
         Math.max(0, busy * capacity - node.load),
         node.full(),
+        node.late,
+        lateness.avoids(node.member.url()),
         reports(node, nowMs) && nowMs >= node.unsettledUntilMs,
         nowMs - node.handoffMs < Timeouts.HANDOFF_MS,
         node.rush,

@@ -60,8 +60,16 @@ record Plan(List<Cell> cells, Set<UUID> gathered, Map<String, Weight> weights) {
     }
   }
 
-  /** Both figures are in cost a second. The load includes work that belongs to no bucket. */
-  record Weight(long load, long capacity) {
+  /**
+   * Both figures are in cost a second. The load includes work that belongs to no bucket.
+   *
+   * @param avoided whether the node has lately been late, or has given way
+   */
+  record Weight(long load, long capacity, boolean avoided) {
+    Weight(long load, long capacity) {
+      this(load, capacity, false);
+    }
+
     double fullness() {
       return (double) load / capacity;
     }
@@ -81,6 +89,10 @@ record Plan(List<Cell> cells, Set<UUID> gathered, Map<String, Weight> weights) {
 
   Optional<Cell> cellOf(UUID table) {
     return cells.stream().filter(cell -> cell.tables.contains(table)).findAny();
+  }
+
+  boolean avoids(String node) {
+    return weights.get(node) instanceof Weight weight && weight.avoided;
   }
 
   /** Whether a bucket's table is dealt out over a cell, and not kept on one node. */

@@ -77,6 +77,7 @@ final class Planner {
   private final Roster roster;
   private final Health health;
   private final BiConsumer<Member, Order> send;
+  private final Lateness lateness;
   private final Observations seen;
   private final Map<UUID, Long> admittedMs = new HashMap<>();
   private final CompletableFuture<Void> loaded;
@@ -94,7 +95,8 @@ final class Planner {
     this.roster = roster;
     this.health = health;
     this.send = send;
-    this.seen = new Observations(context.loop().scale());
+    this.lateness = new Lateness(Observations.LEAST_LOAD / context.loop().scale());
+    this.seen = new Observations(context.loop().scale(), lateness);
     this.plan = known;
     this.weighedMs = context.loop().nowMs() - REWEIGH_MS;
     this.loaded = known.cells().isEmpty() ? load() : Futures.done();
@@ -116,6 +118,20 @@ final class Planner {
 
   void hear(Report report) {
     seen.add(report, context.loop().nowMs());
+    if (report.pace() instanceof Pace pace) {
+      hear(pace);
+    }
+  }
+
+  void hear(Pace pace) {
+    lateness.add(pace, context.loop().nowMs());
+  }
+
+  /** The nodes that should give way. Nothing else moves in their cells meanwhile. */
+  List<Member> findSlow() {
+    List<Member> slow = lateness.judge(plan, context.loop().nowMs());
+    slow.forEach(node -> seen.unsettle(node, context.loop().nowMs()));
+    return slow;
   }
 
   /** Gives a table a cell if it has none, and says where its buckets go. */
@@ -201,10 +217,16 @@ final class Planner {
         + NEW_TABLE * cell.tables().stream().filter(admittedMs::containsKey).count();
   }
 
-  /** Brings the weights up to date, if they are old and have drifted. */
+  /**
+   * Brings the weights up to date, if they are old and have drifted, or a node is newly avoided.
+   */
   private Plan weighed(Plan next, Survey survey) {
     long nowMs = context.loop().nowMs();
-    if (nowMs - weighedMs < REWEIGH_MS) {
+    boolean urgent =
+        survey.nodes().values().stream()
+            .filter(node -> node.avoided() && !next.avoids(node.url()))
+            .anyMatch(node -> next.cellOf(node.url()).isPresent());
+    if (!urgent && nowMs - weighedMs < REWEIGH_MS) {
       return next;
     }
     Map<String, Double> loads = survey.loads();
@@ -213,10 +235,11 @@ final class Planner {
     for (Survey.Node node : survey.nodes().values()) {
       if (next.cellOf(node.url()).isPresent()) {
         long load = requireNonNull(loads.get(node.url())).longValue();
-        Weight now = new Weight(load, Math.max(1, (long) node.capacity()));
+        Weight now = new Weight(load, Math.max(1, (long) node.capacity()), node.avoided());
         weights.put(node.url(), now);
         drifted |=
             !(next.weights().get(node.url()) instanceof Weight old)
+                || old.avoided() != now.avoided()
                 || Math.abs(old.fullness() - now.fullness()) > Packing.NOISE - 1
                 || Math.abs(old.capacity() - now.capacity()) > Packing.HOT * old.capacity();
       }

@@ -36,6 +36,8 @@ record Survey(
    * @param capacity the load that would take all its CPU
    * @param overhead its work that belongs to no bucket, such as forwarding and commits
    * @param full whether it has been out of CPU for seconds, so that it may be offered far more
+   * @param late whether it holds writers up, and most of its cell does not; it is then full too
+   * @param avoided whether it has lately been late, or has given way
    * @param settled whether it reports, and no handoff has lately distorted its figures
    * @param resting whether it has lately got buckets, or been ordered to give or take some
    * @param rush whether it has lately waited for the store, and may be taking the backlog
@@ -48,6 +50,8 @@ record Survey(
       double capacity,
       double overhead,
       boolean full,
+      boolean late,
+      boolean avoided,
       boolean settled,
       boolean resting,
       boolean rush,

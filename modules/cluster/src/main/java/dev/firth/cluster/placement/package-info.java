@@ -10,6 +10,9 @@
  * changed. Each second the planner turns its {@code Observations} into a {@code Survey}, and runs
  * two pure functions: {@code Cells} makes the next plan, and {@code Packing} chooses the moves.
  *
+ * <p>Nodes also tell the planner their {@code Pace}. By {@code Lateness} it finds a node that holds
+ * writers up, and has it relieved, or has it give way to its heirs and go on {@code Probation}.
+ *
  * <p>Failover never waits for the planner. Heirs {@code Deal} a dead node's buckets out in its cell
  * by their own copy of the plan, among the nodes that say that they are ready.
  *

@@ -38,6 +38,22 @@ class DealTest {
   }
 
   @Test
+  void nodesThatThePlanAvoidsGetNothingUnlessTheyAreMost() {
+    Model model = new Model(0, 8);
+    model.table(64, 3);
+    model.avoided.add("n1");
+    model.weigh();
+
+    model.kill("n0");
+    assertThat(model.keysOn("n1")).hasSize(8);
+
+    model.avoided.addAll(List.of("n2", "n3", "n4", "n5"));
+    model.weigh();
+    model.kill("n7");
+    assertThat(model.keysOn("n1")).hasSizeGreaterThan(8);
+  }
+
+  @Test
   void lightTablesStayWholeThoughTheSurvivorsAreFull() {
     Model model = new Model(0, 6);
     model.table(64, 5.2);

@@ -28,6 +28,7 @@ final class Model {
   final Map<BucketLoad.Key, String> owners = new LinkedHashMap<>();
   final Map<BucketLoad.Key, Double> loads = new HashMap<>();
   final Set<String> unsettled = new HashSet<>();
+  final Set<String> avoided = new HashSet<>();
   final Random random;
   Plan plan;
 
@@ -120,7 +121,9 @@ final class Model {
     for (String url : speeds.keySet()) {
       if (plan.cellOf(url).isPresent()) {
         long capacity = (long) (speeds.get(url) * NODE);
-        weights.put(url, new Plan.Weight((long) (fullness(url) * capacity), capacity));
+        weights.put(
+            url,
+            new Plan.Weight((long) (fullness(url) * capacity), capacity, avoided.contains(url)));
       }
     }
     plan = new Plan(plan.cells(), plan.gathered(), weights);
@@ -172,7 +175,18 @@ final class Model {
           nodes.put(
               url,
               new Survey.Node(
-                  url, blurred(speed), 0, fullness > 0.9, settled, resting, false, false, 1, idle));
+                  url,
+                  blurred(speed),
+                  0,
+                  fullness > 0.9,
+                  false,
+                  avoided.contains(url),
+                  settled,
+                  resting,
+                  false,
+                  false,
+                  1,
+                  idle));
         });
     List<Survey.Table> seen = new ArrayList<>();
     for (Plan.Outline table : tables.values()) {

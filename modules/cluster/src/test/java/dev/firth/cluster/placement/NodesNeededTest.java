@@ -21,9 +21,11 @@ final class NodesNeededTest {
   @ParameterizedTest
   @CsvSource({"0, 0.1, 1", "50000, 0.1, 1", "6000000, 0.1, 1", "6000000, 0.7, 2"})
   void itFollowsTheCpuInUse(long averageLoad, double busy, int needed) {
-    Observations seen = new Observations(1);
+    Observations seen = new Observations(1, new Lateness(1));
     Report.Part part = new Report.Part(TABLE, 1, 1, true, List.of(0), List.of(6_000_000L));
-    seen.add(new Report(NODE, "", new Usage(averageLoad, busy), false, false, 0, List.of(part)), 0);
+    seen.add(
+        new Report(NODE, "", new Usage(averageLoad, busy), false, false, 0, List.of(part), null),
+        0);
 
     Survey survey = seen.survey(Plan.NONE, List.of(NODE), 0).orElseThrow();
 

@@ -22,6 +22,22 @@ class PlanningTest {
   }
 
   @Test
+  void anAvoidedNodeStaysEmptyUntilTheOthersNeedIt() {
+    Model model = new Model(0, 8);
+    TableRef table = model.table(64, 3);
+    model.kill("n0");
+    model.speeds.put("n0", 1.0);
+    model.avoided.add("n0");
+
+    model.settle();
+    assertThat(model.keysOn("n0")).isEmpty();
+
+    model.scale(table, 1.8);
+    model.settle();
+    assertThat(model.keysOn("n0")).isNotEmpty();
+  }
+
+  @Test
   void theFirstCellsHaveEightToSixteenNodesInAClusterOfAnySize() {
     for (int nodes = 1; nodes <= 200; nodes++) {
       List<Integer> sizes = new Model(0, nodes).cellSizes();

@@ -28,7 +28,9 @@ class ReliefTest {
           List.of(new Plan.Cell(members.stream().map(Member::url).toList(), List.of(TABLE.uuid()))),
           Set.of(),
           Map.of());
-  private final Observations seen = new Observations(1);
+  private final Lateness lateness = new Lateness(1);
+  private final Observations seen = new Observations(1, lateness);
+  private final long[] waitsMs = new long[BUCKETS.length];
   private long nowMs;
 
   @Test
@@ -41,32 +43,47 @@ class ReliefTest {
   }
 
   @Test
-  void itDoesNotWaitWhileOthersRestAfterTheirMoves() {
-    reportFor(20_000);
-    seen.ordered(List.of(new Packing.Move(new BucketLoad.Key(TABLE, 60), "n7", "n6")), nowMs);
-    reportFor(6_000);
-
-    assertThat(moves()).isNotEmpty();
-  }
-
-  @Test
-  void itRestsAfterItsOwn() {
+  void itRestsAfterItsMovesUnlessItIsLate() {
     reportFor(20_000);
     seen.ordered(moves(), nowMs);
-    reportFor(6_000);
 
-    assertThat(moves()).isEmpty();
+    assertRestsUnlessLate();
   }
 
   @Test
-  void itRestsAfterATakeoverToo() {
+  void norDoesOthersRestHoldALateNodeUp() {
+    reportFor(20_000);
+    seen.ordered(List.of(new Packing.Move(new BucketLoad.Key(TABLE, 60), "n7", "n6")), nowMs);
+
+    assertRestsUnlessLate();
+  }
+
+  @Test
+  void norItsOwnAfterItHasBeenDealtBuckets() {
     reportFor(20_000);
     Report.Part part = new Report.Part(TABLE, 61, 1, true, List.of(0), List.of(BUCKET_LOAD));
     Member former = Model.member("gone");
-    seen.add(new Report(former, "", Usage.NONE, false, false, 0, List.of(part)), nowMs);
-    reportFor(6_000);
+    seen.add(new Report(former, "", Usage.NONE, false, false, 0, List.of(part), null), nowMs);
 
+    assertRestsUnlessLate();
+  }
+
+  @Test
+  void aLateNodeIsRelievedThoughItHasCpuToSpare() {
+    reportFor(20_000);
+    waitsMs[1] = 1_500;
+    reportFor(8_000);
+
+    assertThat(moves()).anyMatch(move -> move.from().equals("n1"));
+  }
+
+  private void assertRestsUnlessLate() {
+    reportFor(4_000);
     assertThat(moves()).isEmpty();
+
+    waitsMs[0] = 1_500;
+    reportFor(8_000);
+    assertThat(moves()).isNotEmpty().allMatch(move -> move.from().equals("n0"));
   }
 
   private List<Packing.Move> moves() {
@@ -87,7 +104,11 @@ class ReliefTest {
                 Collections.nCopies(BUCKETS[n], BUCKET_LOAD));
         Usage usage = new Usage(BUCKETS[n] * BUCKET_LOAD, BUSY[n]);
         boolean full = BUSY[n] > Usage.FULL;
-        seen.add(new Report(members.get(n), "", usage, full, false, 0, List.of(part)), nowMs);
+        seen.add(new Report(members.get(n), "", usage, full, false, 0, List.of(part), null), nowMs);
+        lateness.add(new Pace(members.get(n), usage, waitsMs[n], Map.of(), false), nowMs);
+      }
+      for (long i = 0; i < Observations.REPORT_MS / Pace.SAMPLE_MS; i++) {
+        var _ = lateness.judge(plan, nowMs + i);
       }
     }
   }

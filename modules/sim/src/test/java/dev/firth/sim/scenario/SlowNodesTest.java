@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Machines that lack CPU or bandwidth, though they go on working. Half or more of the seeds miss a
- * limit, and each test ends at the first that does.
+ * Machines that lack CPU or bandwidth, though they go on working. Each test ends at the first seed
+ * that misses a limit.
  */
 @Tag("slow")
 class SlowNodesTest {
@@ -67,9 +67,6 @@ class SlowNodesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Every write of many keys needs that node, and the planner judges it only by its CPU",
-      withExceptions = AssertionError.class)
   void aNodeWithAThinLinkHoldsGatewaysUpNoMoreThanItsAbsence() {
     List<Workload.Table> tables = Workload.skewed(new Workload.Table("t", 16, 2, 16_000, 1), 4, 0);
     List<Workload.Relay> relays =
@@ -86,9 +83,6 @@ class SlowNodesTest {
 
   /** After the surge, the others are about half full. */
   @Test
-  @ExpectedToFail(
-      value = "A node counts as full only after several reports, and must then move buckets itself",
-      withExceptions = AssertionError.class)
   void aNodeThatLacksCpuHoldsWritesUpNoMoreThanItsAbsence() {
     assertNoWorseThanAbsent(
         new Hardware(0.12, 1, 300, true, true),
