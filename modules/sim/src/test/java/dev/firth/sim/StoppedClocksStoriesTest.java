@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hypervisor stops a node with all its clocks, mostly while it is cut from another. */
 final class StoppedClocksStoriesTest {
@@ -70,9 +69,6 @@ final class StoppedClocksStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each finds that the other has the same time",
-      withExceptions = AssertionError.class)
   void aWriteKeepsItsPlaceThoughTwoNodesAreStoppedTogether() {
     for (int seed = 0; seed < 100; seed++) {
       start(seed, 2);

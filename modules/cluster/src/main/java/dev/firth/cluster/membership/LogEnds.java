@@ -41,7 +41,7 @@ public final class LogEnds implements LogGuard {
 
   @Override
   public CompletableFuture<?> checkClock() {
-    return health.clockCheck().check();
+    return health.clockCheck().beforeSegment();
   }
 
   @Override
