@@ -1,13 +1,16 @@
 // Preload this to move the wall clocks of many processes at one instant. The file that
 // CLOCK_SHIFT_FILE names holds the seconds to add, as a 64-bit integer. Linux only.
 // With CLOCK_SHIFT_SUSPENDS set, they are instead taken off the monotonic clock, as by a suspension.
+// Compiled with STOPS defined, it adds them to every clock, so that a negative number is a stop.
 // libfaketime 0.9.10 will not do: under it, Python's time.sleep fails with EINVAL.
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -27,6 +30,9 @@ __attribute__((constructor)) static void map_shift(void) {
 
 static int64_t shift_of(clockid_t clock) {
   if (!shift) return 0;
+#ifdef STOPS
+  if (clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME) return *shift;
+#endif
   if (suspends) return clock == CLOCK_MONOTONIC ? -*shift : 0;
   return clock == CLOCK_REALTIME ? *shift : 0;
 }
@@ -36,6 +42,15 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
   if (!failed) now->tv_sec += shift_of(clock);
   return failed;
 }
+
+#ifdef STOPS
+// A node looks its clock up in the C library itself, past any library that is preloaded.
+void *dlsym(void *library, const char *name) {
+  if (strcmp(name, "clock_gettime") == 0) return clock_gettime;
+  void *(*real)(void *, const char *) = dlvsym(RTLD_NEXT, "dlsym", "GLIBC_2.34");
+  return real(library, name);
+}
+#endif
 
 int gettimeofday(struct timeval *now, void *zone) {
   int failed = syscall(SYS_gettimeofday, now, zone);

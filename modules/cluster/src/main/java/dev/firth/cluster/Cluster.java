@@ -374,8 +374,10 @@ public final class Cluster implements Writes {
     } else if (current.ingest.backlog().unwritable().contains(request.table())) {
       FirthException why = current.ingest.backlog().unwritable().refusal(request.table());
       callback.accept(new Answer.Refusal(why.code(), why.getMessage()));
+    } else if (mayForward) {
+      current.router.submit(request, callback);
     } else {
-      current.router.submit(request, mayForward, callback);
+      current.router.submitForwarded(request, callback);
     }
   }
 

@@ -19,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store changes while a node's loop stands still. */
 @Timeout(120)
@@ -55,31 +54,6 @@ final class WokenNodeTest {
       }
       assertThat(new String(cluster.backup().get("access"), UTF_8))
           .doesNotContain("bytes_per_second");
-    }
-  }
-
-  /** To a node whose clocks were stopped, a revocation of long ago was made this instant. */
-  @Test
-  @ExpectedToFail(
-      value = "A write does not wait for another node's word on revocations",
-      withExceptions = AssertionError.class)
-  void itTakesNoWriteUnderARevokedTokenThoughItsClocksShowNoPause() throws Exception {
-    Tokens tokens = new Tokens("a secret that is long enough for a test");
-    try (TestCluster cluster = new TestCluster(2, tokens)) {
-      cluster.createTable("t.a", 1);
-      for (int i = 0; i < 50; i++) {
-        String token =
-            tokens.mint(
-                Set.of(Scope.WRITE), List.of("*"), null, Instant.parse("2100-01-01T00:00:00Z"));
-        cluster.sendAsNode(
-            "PUT", "/api/access/revocations/id/" + Tokens.identityOf(token).id(), "{}");
-
-        var answer =
-            cluster.write(
-                1, "t.a", "w" + i, TestCluster.row("r", i), "Authorization", "Bearer " + token);
-
-        assertThat(answer.status()).isNotEqualTo(200);
-      }
     }
   }
 

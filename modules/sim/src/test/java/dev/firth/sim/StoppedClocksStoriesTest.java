@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.runtime.Timing;
 import dev.firth.sim.check.Write;
+import dev.firth.sim.faults.Step;
 import dev.firth.sim.load.Stream;
 import dev.firth.sim.world.Host;
+import dev.firth.wire.Answer;
+import dev.firth.wire.Place;
+import dev.firth.wire.Share;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -17,6 +21,9 @@ import org.junit.jupiter.api.Test;
 final class StoppedClocksStoriesTest {
   /** Too short for the node to be taken over. */
   private static final long STOP_MS = 800;
+
+  /** A revocation holds on every node after this time. */
+  private static final long REVOKED_MS = 10_000;
 
   private final List<Write> inTurn = new ArrayList<>();
   private Story story;
@@ -82,6 +89,33 @@ final class StoppedClocksStoriesTest {
       write(toStopped);
 
       runInOrderUntil(() -> inTurn.stream().allMatch(Write::visible));
+    }
+  }
+
+  /** It has missed every revocation since the stop, and cannot know that. */
+  @Stories
+  void aNodeThatWasReplacedWhileStoppedPassesNoWriteOn(long seed) {
+    for (boolean byLetter : List.of(false, true)) {
+      start(seed, 1);
+      Host woken = stopped.getFirst();
+      int bucket = IntStream.range(0, 16).filter(b -> story.owner(b) == other).min().orElseThrow();
+      if (byLetter) {
+        split();
+      }
+      story.write(story.stream(bucket).via(woken.name()).patient());
+
+      woken.pause();
+      story.world.run(REVOKED_MS);
+      story.faults.hold(Story.at(woken, Step.HEARTBEAT), 1_000);
+      woken.setAllClocksBack(REVOKED_MS);
+      woken.resume();
+      Write write = OneTry.write(story, "late", bucket);
+      Share share = OneTry.share(story, write, bucket, Place.ALONE);
+      Answer answer = story.await(then -> OneTry.send(woken, share, then));
+      story.world.run(5_000);
+
+      assertThat(answer).isInstanceOf(Answer.Refusal.class);
+      assertThat(write.durable()).isFalse();
     }
   }
 

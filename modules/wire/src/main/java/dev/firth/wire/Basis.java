@@ -8,7 +8,8 @@ package dev.firth.wire;
  *     given them encoded. From a node, the one under which it has checked them.
  * @param specId the partition spec that a node has checked the rows against, or {@link #NO_SPEC}
  * @param schemaChecksum from a client, the one that came with the schema of the rows, or 0. A table
- *     that is restored from a backup gives its revisions and schema IDs out again.
+ *     that is restored from a backup gives its revisions and schema IDs out again. From a node,
+ *     which needs none, this is the {@link #senderLiveSecond}.
  */
 public record Basis(int revision, int specId, Claim claim, int schemaChecksum) {
   public static final int NO_SPEC = -1;
@@ -33,6 +34,15 @@ public record Basis(int revision, int specId, Claim claim, int schemaChecksum) {
 
   public Basis as(Claim other) {
     return new Basis(revision, specId, other, schemaChecksum);
+  }
+
+  /** When the node that forwards the share was last known to be live, or 0 if it does not say. */
+  public int senderLiveSecond() {
+    return checked() ? schemaChecksum : 0;
+  }
+
+  public Basis sentByNodeLiveAt(int second) {
+    return new Basis(revision, specId, claim, second);
   }
 
   public Basis withChecksum(int ofSchema) {

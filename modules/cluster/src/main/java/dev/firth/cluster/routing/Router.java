@@ -57,6 +57,7 @@ public final class Router {
   private final Directory directory;
   private final Detours detours;
   private final QuietOwners quiet;
+  private final SenderProof senderProof;
   private final Map<TableRef, Map<Integer, Route>> routes = new LinkedHashMap<>();
 
   /** The tickets of the shares that came in here, and whose owners have durably taken them. */
@@ -81,8 +82,8 @@ public final class Router {
     context.loop().heap().watch(MemoryUse.FORWARDED_WRITES, memory::used);
     this.tickets = new SplittableRandom(context.self().id().hashCode());
     this.directory = directory;
-    this.detours =
-        new Detours(context, owners, health, (request, answer) -> submit(request, false, answer));
+    this.senderProof = new SenderProof(context, health);
+    this.detours = new Detours(context, owners, health, this::submitForwarded);
     this.quiet = new QuietOwners(context, this, health.links());
     detours.serve(WRITTEN, this::writtenAsked);
     directory.news().listen(this::heard);
@@ -101,7 +102,16 @@ public final class Router {
   }
 
   /** See {@link Writes#submit}. */
-  public void submit(Request request, boolean mayForward, Consumer<Answer> sender) {
+  public void submit(Request request, Consumer<Answer> sender) {
+    submit(request, true, sender);
+  }
+
+  /** See {@link Writes#submitForwarded}. */
+  public void submitForwarded(Request request, Consumer<Answer> sender) {
+    senderProof.check(request, sender, (proven, callback) -> submit(proven, false, callback));
+  }
+
+  private void submit(Request request, boolean mayForward, Consumer<Answer> sender) {
     switch (request) {
       case Ask ask -> ask(ask, mayForward, mayForward, sender);
       case Share share -> {
@@ -309,7 +319,7 @@ public final class Router {
   }
 
   void forward(Member owner, Request request, Consumer<Answer> callback) {
-    detours.forward(owner, request, quiet.expect(owner, callback));
+    detours.forward(owner, senderProof.attach(request), quiet.expect(owner, callback));
   }
 
   /** Has the routes that wait for a frozen owner look for its successor. */
