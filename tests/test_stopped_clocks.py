@@ -53,7 +53,9 @@ def test_a_woken_node_passes_on_no_write_under_a_revoked_token(tmp_path: Path) -
 
         def send(token: str, write_id: str) -> None:
             json_type = {"Content-Type": "application/json"}
-            waiting.request("POST", WRITES, json.dumps([{"n": 1}]), headers(token, write_id) | json_type)
+            waiting.request(
+                "POST", WRITES, json.dumps([{"n": 1}]), headers(token, write_id) | json_type
+            )
 
         def status() -> int:
             with waiting.getresponse() as answer:

@@ -18,7 +18,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Checks this node's clock against other nodes'. A hypervisor can stop all of a machine's clocks,
@@ -27,9 +26,9 @@ import java.util.stream.Stream;
  * acknowledged an earlier write. {@link ClusterClock#latest} then tells how late they may have been
  * sent.
  *
- * <p>That takes a call to each such peer, beside a flush's upload. For one that does not answer, a
- * heartbeat on the store serves. Its time is a trip old, which can hide a short stop. So while a
- * peer is <i>cut off</i>, every segment waits for its heartbeat, and is dated after that.
+ * <p>That takes a call to each such peer, beside a flush's upload. For one that does not answer,
+ * its next heartbeat on the store serves. That time is a trip old, which can hide a short stop. So
+ * a node that reaches no peer at all also puts no segment before it has read a later heartbeat.
  */
 public final class ClockCheck {
   private static final String ASK = "time";
@@ -42,7 +41,23 @@ public final class ClockCheck {
   /** A peer that has shown no life for so long, in either way, is being taken over. */
   private static final long GIVE_UP_MS = Timing.PROBE_TIMEOUT_MS;
 
-  private record Waiter(long sinceMs, CompletableFuture<Void> checked) {}
+  /**
+   * So many heartbeats after the one that a read has found comes one that is fresh from the store.
+   */
+  private static final int LANDED_SINCE = 1;
+
+  /** Only one is on its way at a time, so the next after that was even sent after the read. */
+  private static final int SENT_SINCE = 2;
+
+  /** {@code beats} is how many new heartbeats stand in for an answer. */
+  private record Waiter(long sinceMs, int beats, CompletableFuture<Void> checked) {}
+
+  /** What the last wait for a peer has shown. */
+  private enum State {
+    ANSWERS,
+    CUT_OFF,
+    STOPPED
+  }
 
   private static final class Peer {
     final Member member;
@@ -54,7 +69,7 @@ public final class ClockCheck {
     long askedMs = Watch.NEVER;
     boolean askIsDue;
     boolean reading;
-    boolean cutOff;
+    State state = State.ANSWERS;
 
     Peer(Member member) {
       this.member = member;
@@ -75,13 +90,14 @@ public final class ClockCheck {
 
   /** Completes once the clock is as late as each of these nodes' was when the rows so far came. */
   public CompletableFuture<Void> against(Collection<Member> members) {
+    boolean held = isolated();
     return Futures.each(
         members.stream()
             .filter(member -> !context.isSelf(member) && health.seemsWell(member))
             .map(this::peer)
-            .filter(peer -> !peer.cutOff)
+            .filter(peer -> !(held && peer.state == State.CUT_OFF))
             .toList(),
-        peer -> await(peer, SHARE_MS));
+        peer -> await(peer, LANDED_SINCE, SHARE_MS));
   }
 
   /** One node that is likely to answer, if there is any. */
@@ -95,19 +111,19 @@ public final class ClockCheck {
 
   /** Completes when a segment may be put, which is nearly always at once. */
   CompletableFuture<Void> beforeSegment() {
-    Stream<Peer> forOldHeirs =
-        context.level().allows(Feature.UNCHECKED_LOG_DATES)
-            ? Stream.empty()
-            : anyPeer().stream().map(this::peer);
-    List<Peer> cutOff = peers.values().stream().filter(peer -> peer.cutOff).toList();
-    return Futures.each(
-        Stream.concat(cutOff.stream(), forOldHeirs).distinct().toList(), peer -> await(peer, 0));
+    List<Peer> awaited = List.of();
+    if (isolated()) {
+      awaited = peers.values().stream().filter(peer -> peer.state == State.CUT_OFF).toList();
+    } else if (!context.level().allows(Feature.UNCHECKED_LOG_DATES)) {
+      awaited = anyPeer().stream().map(this::peer).toList();
+    }
+    return Futures.each(awaited, peer -> await(peer, SENT_SINCE, 0));
   }
 
   /** Notes that the clock has heard a time which that node read after {@code askedMs}. */
   void heard(Member from, long askedMs) {
     if (peers.get(from.id()) instanceof Peer peer) {
-      peer.cutOff &= context.loop().nowMs() - askedMs > Timing.CALL_MS;
+      peer.state = State.ANSWERS;
       release(peer, waiter -> waiter.sinceMs() < askedMs);
     }
   }
@@ -130,25 +146,30 @@ public final class ClockCheck {
       }
       release(peer, waiter -> nowMs - waiter.sinceMs() >= GIVE_UP_MS);
       if (peer.waiters.peek() instanceof Waiter first
-          && nowMs - first.sinceMs() >= Timing.CALL_MS) {
+          && nowMs - first.sinceMs() >= SHARE_MS + Timing.TRIP_MS) {
         readHeartbeats(peer);
       }
     }
+  }
+
+  private boolean isolated() {
+    return peers.values().stream().noneMatch(peer -> peer.state == State.ANSWERS)
+        && peers.values().stream().anyMatch(peer -> peer.state == State.CUT_OFF);
   }
 
   private Peer peer(Member member) {
     return peers.computeIfAbsent(member.id(), _ -> new Peer(member));
   }
 
-  private CompletableFuture<Void> await(Peer peer, long shareMs) {
+  private CompletableFuture<Void> await(Peer peer, int beats, long shareMs) {
     long nowMs = context.loop().nowMs();
-    Waiter waiter = new Waiter(nowMs, new CompletableFuture<>());
+    Waiter waiter = new Waiter(nowMs, beats, new CompletableFuture<>());
     peer.waiters.add(waiter);
     if (!peer.askIsDue) {
       peer.askIsDue = true;
       context.life().after(Math.max(0, peer.askedMs + shareMs - nowMs), () -> ask(peer));
     }
-    if (peer.cutOff || health.outOfReach(peer.member)) {
+    if (peer.state != State.ANSWERS || health.outOfReach(peer.member)) {
       readHeartbeats(peer);
     }
     return waiter.checked();
@@ -193,33 +214,25 @@ public final class ClockCheck {
 
   private void saw(Peer peer, NodeRecord record, long sentMs, long sentWallMs) {
     read(record);
-    if (record.state() != NodeRecord.State.LIVE) {
-      peer.cutOff = false;
-      release(peer, _ -> true);
-    } else if (record.progress().wasSentBefore(sentWallMs - Timing.LATE_MS)) {
-      // It has stopped, so this is the last time that it has told.
+    if (record.state() != NodeRecord.State.LIVE
+        || record.progress().wasSentBefore(sentWallMs - Timing.LATE_MS)) {
+      // This is the last time that it has told.
+      peer.state = State.STOPPED;
       release(peer, waiter -> waiter.sinceMs() <= sentMs);
-    } else {
-      long afterMs = sentAfterMs(peer, record, sentMs);
-      Predicate<Waiter> served = waiter -> waiter.sinceMs() < afterMs;
-      if (!peer.cutOff && !health.answers(peer.member) && peer.waiters.stream().anyMatch(served)) {
-        peer.cutOff = true;
-        clock.doubt(Timing.LATE_MS);
-      }
-      release(peer, served);
+      return;
     }
-  }
-
-  /**
-   * Notes a read, and gives a moment after which its heartbeat was surely sent. Only one is on its
-   * way at a time, so it was sent after any read that found the last but one.
-   */
-  private static long sentAfterMs(Peer peer, NodeRecord seen, long readSentMs) {
-    peer.lastReadMs.put(seen.counter(), readSentMs);
-    NavigableMap<Long, Long> earlier = peer.lastReadMs.headMap(seen.counter() - 2, true);
-    long afterMs = earlier.isEmpty() ? Watch.NEVER : earlier.lastEntry().getValue();
-    earlier.clear();
-    return afterMs;
+    peer.lastReadMs.put(record.counter(), sentMs);
+    if (peer.lastReadMs.size() > SENT_SINCE + 1) {
+      peer.lastReadMs.pollFirstEntry();
+    }
+    Predicate<Waiter> served =
+        waiter ->
+            peer.lastReadMs.headMap(record.counter() - waiter.beats(), true).values().stream()
+                .anyMatch(readMs -> readMs >= waiter.sinceMs());
+    if (!health.answers(peer.member) && peer.waiters.stream().anyMatch(served)) {
+      peer.state = State.CUT_OFF;
+    }
+    release(peer, served);
   }
 
   private static void release(Peer peer, Predicate<Waiter> condition) {

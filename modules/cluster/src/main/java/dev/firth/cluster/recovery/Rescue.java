@@ -155,14 +155,14 @@ final class Rescue {
 
   /**
    * The log's writer may have died before it found its clock behind. So all that is known of when
-   * its rows were sent is that they are here now.
+   * its rows were sent is that they were there when it was read.
    */
   private CompletableFuture<List<Flush>> write(
       StreamTable head, DeadLog log, List<List<Part>> pieces) {
     if (pieces.isEmpty()) {
       return completedFuture(List.of());
     }
-    long foundMs = context.loop().wallMs();
+    long foundMs = log.foundMs(pieces.getLast().getLast().slot());
     return writer
         .write(head, log, pieces)
         .thenCombine(

@@ -75,8 +75,8 @@ public final class ClusterClock {
   /** The base is the monotonic clock plus a lead. */
   private record State(long leadMs, Setting setting) {}
 
-  /** At some moment, dates before a time of day were found to be too early, or perhaps so. */
-  private record Lag(long foundMs, long beforeMs, long gainedMs, long unseenMs) {}
+  /** At some moment, the clock was found behind, and moved up to a time of day. */
+  private record Lag(long foundMs, long toMs, long gainedMs) {}
 
   private final Loop machine;
   private final Deque<Lag> lags = new ArrayDeque<>();
@@ -134,36 +134,24 @@ public final class ClusterClock {
           new State(
               state.leadMs() + gainedMs, told.setting().overrules(own) ? told.setting() : own);
       if (gainedMs > DRIFT_MS) {
-        note(gainedMs, 0);
+        lags.removeIf(lag -> !isRecent(lag));
+        lags.add(new Lag(machine.nowMs(), wallMs(), gainedMs));
       }
     }
-  }
-
-  /** Notes that the dates so far may be behind by this much more than has been found. */
-  public void doubt(long unseenMs) {
-    note(0, unseenMs);
   }
 
   /**
-   * The latest that the nodes heard since can have made it, when this clock gave a recent date. A
-   * time that is heard is a little old, so a gain counts twice, up to the present. Call it on the
-   * loop.
+   * How late it may have been, by the nodes that have been heard since, when this clock gave a
+   * recent date. A time that is heard is a little old, so a gain counts twice, up to the present.
+   * Call it on the loop.
    */
   public long latest(long dateMs) {
-    long gainedMs = 0;
-    long unseenMs = 0;
-    for (Lag lag : lags) {
-      if (dateMs <= lag.beforeMs() && isRecent(lag)) {
-        gainedMs += Math.min(lag.gainedMs(), lag.beforeMs() - dateMs);
-        unseenMs = Math.max(unseenMs, lag.unseenMs());
-      }
-    }
-    return Math.min(dateMs + 2 * gainedMs, wallMs()) + unseenMs;
-  }
-
-  private void note(long gainedMs, long unseenMs) {
-    lags.removeIf(lag -> !isRecent(lag));
-    lags.add(new Lag(machine.nowMs(), wallMs(), gainedMs, unseenMs));
+    long gainedMs =
+        lags.stream()
+            .filter(this::isRecent)
+            .mapToLong(lag -> Math.clamp(lag.toMs() - dateMs, 0, lag.gainedMs()))
+            .sum();
+    return Math.min(dateMs + 2 * gainedMs, wallMs());
   }
 
   private boolean isRecent(Lag lag) {
