@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A hypervisor stops the clocks of any of five nodes, which share a table. A running node takes a
@@ -53,21 +54,23 @@ final class ManyStoppedClocksStoriesTest {
   @MethodSource("seeds")
   void writesKeepTheirPlaces(long seed) {
     start(seed);
+    requireOrder(writeDuringStop(), writeToStopped());
+
+    start(seed);
     List<Stream> streams = stopped.stream().map(this::streamTo).toList();
     story.until(WholeWrite.send(streams, "finds-owners").getFirst()::acknowledged);
-
-    requireOrder(writeDuringStop(), writeToStopped());
     requireOrder(writeDuringStop(), WholeWrite.send(streams, "whole").getFirst());
 
     // A node that reaches no other is replaced.
     if (stopped.size() > 1 && running.size() > 1) {
+      start(seed);
       split(FOREVER);
       story.world.run(4_000);
       requireOrder(writeDuringStop(), writeToStopped());
     }
   }
 
-  /** Its heir goes by the dates in the log. */
+  /** The dates in its log are too early, and it never finds that out. */
   @ParameterizedTest
   @MethodSource("seeds")
   void aWriteKeepsItsPlaceIfItsOwnerDiesAtOnce(long seed) {
@@ -87,6 +90,33 @@ final class ManyStoppedClocksStoriesTest {
         loseANodeDuringTheStop(seed);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The other side's heartbeats are too old to show so short a stop",
+      withExceptions = OutOfOrder.class)
+  void aWriteKeepsItsPlaceThoughOneSideOfAPartitionIsStoppedBriefly() {
+    for (int seed = 0; seed < 30 * SUBSETS; seed++) {
+      if (Integer.bitCount(subset(seed)) == 2) {
+        stopOneSideBriefly(seed);
+      }
+    }
+  }
+
+  private void stopOneSideBriefly(long seed) {
+    long stopMs = 60;
+    start(seed);
+    split(FOREVER);
+    long tickMs = Ticks.from(story.table.ref(), story.world.wallMs() + 4_000);
+    story.world.run(tickMs - story.world.wallMs() - stopMs);
+    story.rig.store().setLatency(20, 30);
+    story.faults.hold(Story.at(running.getFirst(), Step.SEGMENT), stopMs);
+    Write first = story.send(streamTo(running.getFirst()));
+    stopped.forEach(host -> story.faults.stopClocks(host, stopMs));
+    story.until(first::acknowledged);
+
+    requireOrder(first, writeToStopped());
   }
 
   private void loseANodeDuringTheStop(long seed) {

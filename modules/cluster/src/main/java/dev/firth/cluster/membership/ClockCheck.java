@@ -80,6 +80,7 @@ public final class ClockCheck {
   private final Health health;
   private final ClusterClock clock;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private boolean wasIsolated;
 
   ClockCheck(Context context, Health health) {
     this.context = context;
@@ -235,7 +236,14 @@ public final class ClockCheck {
     release(peer, served);
   }
 
-  private static void release(Peer peer, Predicate<Waiter> condition) {
+  private void release(Peer peer, Predicate<Waiter> condition) {
+    if (isolated() != wasIsolated) {
+      wasIsolated = !wasIsolated;
+      if (wasIsolated) {
+        // The segments so far have not waited for a heartbeat.
+        clock.doubt(Timing.LATE_MS);
+      }
+    }
     while (peer.waiters.peek() instanceof Waiter first && condition.test(first)) {
       peer.waiters.remove().checked().complete(null);
     }

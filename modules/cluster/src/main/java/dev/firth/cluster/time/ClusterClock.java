@@ -75,8 +75,8 @@ public final class ClusterClock {
   /** The base is the monotonic clock plus a lead. */
   private record State(long leadMs, Setting setting) {}
 
-  /** At some moment, the clock was found behind, and moved up to a time of day. */
-  private record Lag(long foundMs, long toMs, long gainedMs) {}
+  /** At some moment, the clock was found behind, or perhaps so, and then had a time of day. */
+  private record Lag(long foundMs, long toMs, long gainedMs, long unseenMs) {}
 
   private final Loop machine;
   private final Deque<Lag> lags = new ArrayDeque<>();
@@ -134,8 +134,7 @@ public final class ClusterClock {
           new State(
               state.leadMs() + gainedMs, told.setting().overrules(own) ? told.setting() : own);
       if (gainedMs > DRIFT_MS) {
-        lags.removeIf(lag -> !isRecent(lag));
-        lags.add(new Lag(machine.nowMs(), wallMs(), gainedMs));
+        note(gainedMs, 0);
       }
     }
   }
@@ -146,12 +145,25 @@ public final class ClusterClock {
    * Call it on the loop.
    */
   public long latest(long dateMs) {
-    long gainedMs =
-        lags.stream()
-            .filter(this::isRecent)
-            .mapToLong(lag -> Math.clamp(lag.toMs() - dateMs, 0, lag.gainedMs()))
-            .sum();
-    return Math.min(dateMs + 2 * gainedMs, wallMs());
+    long gainedMs = 0;
+    long unseenMs = 0;
+    for (Lag lag : lags) {
+      if (dateMs <= lag.toMs() && isRecent(lag)) {
+        gainedMs += Math.min(lag.gainedMs(), lag.toMs() - dateMs);
+        unseenMs = Math.max(unseenMs, lag.unseenMs());
+      }
+    }
+    return Math.min(dateMs + 2 * gainedMs, wallMs()) + unseenMs;
+  }
+
+  /** Notes that the dates so far may be behind by this much more than has been found. */
+  public void doubt(long unseenMs) {
+    note(0, unseenMs);
+  }
+
+  private void note(long gainedMs, long unseenMs) {
+    lags.removeIf(lag -> !isRecent(lag));
+    lags.add(new Lag(machine.nowMs(), wallMs(), gainedMs, unseenMs));
   }
 
   private boolean isRecent(Lag lag) {
