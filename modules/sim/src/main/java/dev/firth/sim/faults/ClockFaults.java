@@ -7,7 +7,8 @@ import java.util.List;
 
 /**
  * Faults after which no node's time of day is the true one, so that versions can only be held to
- * the order of their writes: a hypervisor stops some nodes' clocks, or the store's clock steps back.
+ * the order of their writes: a hypervisor stops some nodes' clocks, or the store's clock steps
+ * back.
  */
 public final class ClockFaults {
   private static final long DAY_MS = 86_400_000;

@@ -137,13 +137,14 @@ public final class Thinner {
   private static Set<Long> erasedUpTo(Head.Table table, Metadata history) {
     return table.erasures().values().stream()
         .flatMap(mark -> Stream.ofNullable(mark.sealed()))
-        .flatMap(sealed -> history.firstFrom(sealed).stream())
+        .flatMap(seal -> history.firstFrom(seal).stream())
         .map(Snap::id)
         .collect(Collectors.toSet());
   }
 
   /** The leases are read after the history, so they have every version that is old in it. */
-  private CompletableFuture<List<Gap>> gaps(Metadata history, Definition table, Set<Long> awaited, long nowMs) {
+  private CompletableFuture<List<Gap>> gaps(
+      Metadata history, Definition table, Set<Long> awaited, long nowMs) {
     Map<String, String> properties = table.properties();
     int recent = Expiry.recent(properties);
     record Plan(Expiry.Kept kept, List<Gap> gaps) {}
