@@ -43,7 +43,8 @@ def test_a_woken_node_passes_on_no_write_under_a_revoked_token(tmp_path: Path) -
             return {"Authorization": f"Bearer {token}", "Idempotency-Key": write_id}
 
         admin, thief = mint("ana"), mint("thief")
-        cluster.firth("table", "create", "test.t", "n long", "--buckets", "1", "--token", admin)
+        columns = ["n long", "--key", "n", "--buckets", "1"]
+        cluster.firth("table", "create", "test.t", *columns, "--token", admin)
         # Its drain leaves the bucket to the other node, so it can only pass writes on.
         stack.enter_context(cluster.restarted(cluster.nodes[1], SETTINGS | clocks))
         assert cluster.request("POST", WRITES, [{"n": 0}], headers(admin, "first"))[0] == 200
