@@ -15,6 +15,8 @@
 
 The time travels in the place of the schema's checksum, which a share that a node has checked does not need. 0.6.0 ignores it there and sends none, so it needs no level.
 
+**A wrong first try.** A heartbeat from before a newcomer had taken the cluster's time gave no proof at all. The test of real processes stops its node just after it has joined, and its write was taken.
+
 **Cost.** Five bytes on each forwarded share, and no call. After the store has been away for 7 s, forwarded writes wait for their sender's next heartbeat.
 
 **Limits, by reasoning.** The rules may be 8 s older than they were at the last heartbeat. They are then under a second old in a small cluster, but up to 6 s on a node that reaches no peer. A node whose record lies on a slow part of the store sends no time, as its heartbeats are excused.

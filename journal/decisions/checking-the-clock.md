@@ -99,11 +99,53 @@ Order needs no true time, only that a later write gets a later date. The commit 
 
 To close the rest, a change of referees must pass through majorities of both the old and the new, and a write must be dated only after its check.
 
+## Checking beside the flush: built, and taken back
+
+The commits from "Check the clock against the cell beside each flush" on try a design that puts nothing before an acknowledgement. **It failed on the 10 s, and not on its cost.**
+
+**The argument.** Any clock is a lower bound on the latest one. So a date is always safe for leaving a write out of a version, and only putting one in needs proof.
+
+- Beside each upload, an owner asks its whole cell for the time. A heartbeat serves for a peer that does not answer.
+- If its clock has gained since a row came, the row may have been sent after its tick. Its flush is then offered undated, and waits for a later version.
+- Segments no longer wait for a peer. So an heir trusts no date in the log, and goes by when it first read a segment.
+
+**What it gains.** The story of two stopped nodes passes. So does `ManyStoppedClocksStoriesTest`, which stops every subset of five, also when the writer's owner or another node dies. Referees failed that last case. 500 seeds passed with several nodes' clocks stopped at once.
+
+**What it costs.** Calls and CPU did not change: `one-pause` made 827 calls a second before and 848 after, on 1.2 cores. At 3 ms for a round trip, the quicker acknowledgements did not show.
+
+| Longest until visible | One peer | Beside the flush |
+|---|---|---|
+| `one-pause`, seed 0 | 4.5 s | 6.3 s |
+| `short-chain`, seeds 0 to 2, whose faults are drawn anew | 4.7, 4.4, 4.4 s | 7.9, 4.5, 4.6 s |
+
+**What went wrong on the way.**
+
+| Try | Result |
+|---|---|
+| Hold each segment for a heartbeat of any peer that is cut off, and give up a tick when that begins | It would close the fault in partitions. Four stories of bundles in partitions missed the 10 s or the 15 s. |
+| Do so only when every peer is cut off | A stop of 60 ms of one side of a partition broke the order in 1 of 10 seeds, and those of 100 to 250 ms in none. A heartbeat's time is a trip old. |
+| Give up no tick even then | A lone node that was stopped for 150 ms broke the order in 2 of 3 runs, so that came back |
+| An heir goes by when its rescue begins | With bundles that is seconds after the death. `short-chain` took 10.7 s, with the first try's holds. |
+
+**Why it was taken back.** `TimeLimitStoriesTest` failed, where nodes are paused in turn.
+
+| Story | Allowed | Whole design | Only the heir's rule |
+|---|---|---|---|
+| Each heir is paused in its turn | 10 s | 11.7 s | 10.2 s |
+| Committers are paused 2 s apart: seeds over 10 s | 3 of 30 | 8 | 8 |
+| The same 2.6 s apart, 1,000 seeds | None | Failed | Not run |
+
+So the heir's rule alone breaks the limit. As we read it, a paused node's log is first read 0.7 s after the pause, and a tick in that time can make no version. The next tick then needs the next node that is paused. Two of 31 runs of `CutStoriesTest` failed too, one on the 10 s, and were not traced.
+
+We had taken the early figures of `short-chain` for noise, and ran those stories too late.
+
+**Left to try.** Keep the check of one peer before each segment, so that heirs can trust the log, and add only the cell's check beside the flush. That would leave the fault where the woken owner dies before its flush, or in a partition. It was not measured against these stories.
+
 ## Where it stands
 
 This is no term, since a node could tell. It stays a known issue.
 
-Before 0.7.0 we weighed four more ways, on paper only. **None was built,** so the referees with a joint change are still the fix that is left to try.
+Before 0.7.0 we weighed four more ways, on paper only. The first was built later, as above. The referees with a joint change have not been.
 
 | Way | The doubt |
 |---|---|

@@ -11,9 +11,6 @@ public enum Feature {
   /** The next owner of a moving bucket is told beforehand, and accepts on the last one's word. */
   PREPARED_MOVES(8),
 
-  /** A segment may be put before its dates are checked, as no heir relies on them. */
-  UNCHECKED_LOG_DATES(8),
-
   /** Every committer takes flushes whose manifest entries are on the store. */
   STORED_ENTRIES(8);
 

@@ -43,11 +43,6 @@ public record Flush(
     return new Flush(ranges, files, UNDATED, latestMs, tie);
   }
 
-  /** The same, for no version before this time. Only a flush from a log may be so stretched. */
-  public Flush through(long latestMs) {
-    return new Flush(ranges, files, oldestAckMs, Math.max(throughMs, latestMs), tie);
-  }
-
   public Flush tiedBy(long sum) {
     return new Flush(ranges, files, oldestAckMs, throughMs, sum);
   }

@@ -12,10 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class FlushJob {
   final List<Section> sections = new ArrayList<>();
   final List<PartRef> parts = new ArrayList<>();
-
-  /** For each section, the time of day by which all its shares had come. */
-  final List<Long> arrivals = new ArrayList<>();
-
   final CompletableFuture<Void> committed = new CompletableFuture<>();
 
   /** Completes when the table is found stuck. The node then no longer counts on the job's end. */

@@ -49,11 +49,6 @@ final class FlushOffers {
     ends.remove(bucket);
   }
 
-  /** How many buckets this node speaks for. */
-  int buckets() {
-    return ends.size();
-  }
-
   List<BucketLogs.End> ends() {
     return ends.entrySet().stream().map(e -> new BucketLogs.End(e.getKey(), e.getValue())).toList();
   }

@@ -1,6 +1,5 @@
 package dev.firth.cluster.log;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.firth.rowformat.LoggedRows;
@@ -81,9 +80,6 @@ public final class DeadLog {
   /** The reads under way of slots that are known to have held data, which a later one can share. */
   private final Map<Long, CompletableFuture<Void>> reading = new HashMap<>();
 
-  /** The times of day at which ever higher slots were first found to hold rows. */
-  private final NavigableMap<Long, Long> foundMs = new TreeMap<>();
-
   private final Map<Long, byte[]> fronts = new HashMap<>();
   private final Map<Long, CompletableFuture<byte[]>> smallParts = new HashMap<>();
 
@@ -120,11 +116,6 @@ public final class DeadLog {
 
   public String incarnation() {
     return incarnation;
-  }
-
-  /** A time of day by which the segment in a slot that has been read had been closed. */
-  public long foundMs(long slot) {
-    return requireNonNull(foundMs.ceilingEntry(slot)).getValue();
   }
 
   /** Reads the indexes that are there now, which harms nothing if the writer turns out alive. */
@@ -470,15 +461,6 @@ public final class DeadLog {
   private void keepDamaged(long slot, Optional<List<Part>> parts, DamagedException damage) {
     slots.putIfAbsent(
         slot, new Read(new Segment(false, parts.orElseThrow(() -> damage)), 0, 0, damage));
-    found(slot);
-  }
-
-  /** Segments with rows are closed in order, whereas a filler may be put ahead of its turn. */
-  private void found(long slot) {
-    if (foundMs.ceilingKey(slot) == null
-        && !requireNonNull(slots.get(slot)).segment().parts().isEmpty()) {
-      foundMs.put(slot, loop.wallMs());
-    }
   }
 
   private CompletableFuture<Void> keep(long slot, Blob front) {
@@ -492,7 +474,6 @@ public final class DeadLog {
               int length =
                   tableBytes.values().stream().filter(this::isSmall).reduce(0, Integer::sum);
               if (slots.putIfAbsent(slot, new Read(segment, start, length, null)) == null) {
-                found(slot);
                 memory.cache(fronts, slot, front.bytes(), front.bytes().length);
               }
             });

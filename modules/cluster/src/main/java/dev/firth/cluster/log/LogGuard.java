@@ -40,7 +40,7 @@ public interface LogGuard {
         public void reached(long position) {}
       };
 
-  /** Runs before a segment's put, which it holds up only if the flush's check would not do. */
+  /** Runs before a segment's put. Completes once the clock has made up for any stop until now. */
   CompletableFuture<?> checkClock();
 
   /** A figure that rises by as much as the clock is moved up to a peer's. */

@@ -41,7 +41,7 @@ public final class LogEnds implements LogGuard {
 
   @Override
   public CompletableFuture<?> checkClock() {
-    return health.clockCheck().beforeSegment();
+    return health.clockCheck().check();
   }
 
   @Override

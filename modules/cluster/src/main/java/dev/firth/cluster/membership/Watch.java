@@ -4,7 +4,9 @@ import dev.firth.cluster.Member;
 import dev.firth.cluster.membership.Probes.Outcome;
 import dev.firth.runtime.Timing;
 import dev.firth.store.Stored;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The evidence that one node has about another, timed on its own clock. */
@@ -36,6 +38,9 @@ public final class Watch {
 
   private int beatsSinceGone;
   private long logPosition;
+
+  /** For its latest heartbeats, by counter, when the last read was sent that found each. */
+  private final NavigableMap<Long, Long> lastReadMs = new TreeMap<>();
 
   /** Whether the last read of its record found that missing or corrupt. */
   boolean damaged;
@@ -106,6 +111,19 @@ public final class Watch {
       goneMs = nowMs;
       beatsSinceGone = 0;
     }
+  }
+
+  /**
+   * Notes a read of its record, and gives a moment after which that heartbeat was surely sent. Only
+   * one is on its way at a time, so it was sent after any read that found the last but one.
+   */
+  long sentAfterMs(NodeRecord seen, long readSentMs) {
+    lastReadMs.put(seen.counter(), readSentMs);
+    NavigableMap<Long, Long> earlier = lastReadMs.headMap(seen.counter() - 2, true);
+    long afterMs = earlier.isEmpty() ? NEVER : earlier.lastEntry().getValue();
+    earlier.clear();
+    // A frozen record only repeats what the last heartbeat said.
+    return seen.state() == NodeRecord.State.LIVE ? afterMs : NEVER;
   }
 
   /** Whether its answers show that it is alive, so that the store need not be read. */

@@ -265,7 +265,7 @@ final class Watcher {
           watch.damaged = false;
           watch.saw(record, sentMs, context.loop().nowMs());
           // However nodes are split, some node on each side reads a record of the other.
-          clockCheck.read(record.value());
+          clockCheck.read(record.value(), watch.sentAfterMs(record.value(), sentMs));
           if (suspect.test(watch.member()) && !context.life().over()) {
             changed.run();
           }

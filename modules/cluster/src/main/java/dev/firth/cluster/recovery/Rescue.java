@@ -88,7 +88,8 @@ final class Rescue {
       return completedFuture(begun.head());
     }
     StreamTable head = begun.head().get();
-    return write(head, log, pieces(head, parts, begun.lastSlot()))
+    return writer
+        .write(head, log, pieces(head, parts, begun.lastSlot()))
         .thenCombine(
             begun.flushes(), (more, first) -> Stream.concat(first.stream(), more.stream()).toList())
         .thenCompose(
@@ -150,25 +151,7 @@ final class Rescue {
           .computeIfAbsent(log.incarnation(), _ -> new HashMap<>())
           .put(head.ref(), pieces.getFirst().getFirst().loggedWallMs());
     }
-    return new Begun(found, lastSlot, write(head, log, pieces));
-  }
-
-  /**
-   * The log's writer may have died before it found its clock behind. So all that is known of when
-   * its rows were sent is that they were there when it was read.
-   */
-  private CompletableFuture<List<Flush>> write(
-      StreamTable head, DeadLog log, List<List<Part>> pieces) {
-    if (pieces.isEmpty()) {
-      return completedFuture(List.of());
-    }
-    long foundMs = log.foundMs(pieces.getLast().getLast().slot());
-    return writer
-        .write(head, log, pieces)
-        .thenCombine(
-            backlog.dateCheck().asOfNow(head.ref(), true),
-            (flushes, _) ->
-                flushes.stream().map(it -> it.through(context.clock().latest(foundMs))).toList());
+    return new Begun(found, lastSlot, writer.write(head, log, pieces));
   }
 
   /** Offers the flushes until the head holds them, or has taken some of their rows from others. */

@@ -1,10 +1,7 @@
 package dev.firth.cluster.time;
 
 import dev.firth.runtime.Loop;
-import dev.firth.runtime.Timing;
-import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.Objects;
 
 /**
@@ -33,9 +30,6 @@ public final class ClusterClock {
 
   /** Times from before a larger step back lie so far ahead that no cut relies on them. */
   private static final long MOST_SLEWED_MS = 30_000;
-
-  /** Drift and rounding move a clock by this much, which is less than any write takes. */
-  private static final long DRIFT_MS = 2;
 
   /**
    * A change of the offset. Of two settings, the higher number stands, and then the earlier.
@@ -75,11 +69,7 @@ public final class ClusterClock {
   /** The base is the monotonic clock plus a lead. */
   private record State(long leadMs, Setting setting) {}
 
-  /** At some moment, the clock was found behind, or perhaps so, and then had a time of day. */
-  private record Lag(long foundMs, long toMs, long gainedMs, long unseenMs) {}
-
   private final Loop machine;
-  private final Deque<Lag> lags = new ArrayDeque<>();
 
   /** Stands for the origin until the clock has been set, as another process's may be far off. */
   private final String ownOrigin;
@@ -129,45 +119,11 @@ public final class ClusterClock {
   public void hear(Time told) {
     Setting own = state.setting();
     if (own.origin().equals(told.setting().origin())) {
-      long gainedMs = Math.max(0, leastLeadMs(told) - state.leadMs());
       state =
           new State(
-              state.leadMs() + gainedMs, told.setting().overrules(own) ? told.setting() : own);
-      if (gainedMs > DRIFT_MS) {
-        note(gainedMs, 0);
-      }
+              Math.max(state.leadMs(), leastLeadMs(told)),
+              told.setting().overrules(own) ? told.setting() : own);
     }
-  }
-
-  /**
-   * How late it may have been, by the nodes that have been heard since, when this clock gave a
-   * recent date. A time that is heard is a little old, so a gain counts twice, up to the present.
-   * Call it on the loop.
-   */
-  public long latest(long dateMs) {
-    long gainedMs = 0;
-    long unseenMs = 0;
-    for (Lag lag : lags) {
-      if (dateMs <= lag.toMs() && isRecent(lag)) {
-        gainedMs += Math.min(lag.gainedMs(), lag.toMs() - dateMs);
-        unseenMs = Math.max(unseenMs, lag.unseenMs());
-      }
-    }
-    return Math.min(dateMs + 2 * gainedMs, wallMs()) + unseenMs;
-  }
-
-  /** Notes that the dates so far may be behind by this much more than has been found. */
-  public void doubt(long unseenMs) {
-    note(0, unseenMs);
-  }
-
-  private void note(long gainedMs, long unseenMs) {
-    lags.removeIf(lag -> !isRecent(lag));
-    lags.add(new Lag(machine.nowMs(), wallMs(), gainedMs, unseenMs));
-  }
-
-  private boolean isRecent(Lag lag) {
-    return machine.nowMs() - lag.foundMs() < Timing.MEMORY_MS;
   }
 
   /** Takes in the answer to a call. Only that can show a newcomer that its own time is ahead. */

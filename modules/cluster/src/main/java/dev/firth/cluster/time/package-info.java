@@ -5,9 +5,8 @@
  * takes the cluster's from its first quick probe. From then on it moves up to any later time that a
  * probe brings, so nodes agree to within the quickest message.
  *
- * <p>A hypervisor can stop all of a machine's clocks. So before a node offers rows, it asks its
- * cell for the time, and those that may have been sent after their tick wait for the next: see
- * {@code ClockCheck}. An heir trusts no date in a log for that, and goes by when it found the rows.
+ * <p>A hypervisor can stop all of a machine's clocks. So before a node puts a log segment, it asks
+ * a peer for the time, and corrects the segment's dates: see {@code ClockCheck}.
  *
  * <p>One node reads the store's clock every 16 s. If eight readings in a row contradict the
  * cluster's (64, if the store's machines have lately disagreed), it announces a correction 4 s

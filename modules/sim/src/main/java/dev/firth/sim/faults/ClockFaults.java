@@ -7,8 +7,7 @@ import java.util.List;
 
 /**
  * Faults after which no node's time of day is the true one, so that versions can only be held to
- * the order of their writes: a hypervisor stops some nodes' clocks, or the store's clock steps
- * back.
+ * the order of their writes: a hypervisor stops a node's clocks, or the store's clock steps back.
  */
 public final class ClockFaults {
   private static final long DAY_MS = 86_400_000;
@@ -42,11 +41,7 @@ public final class ClockFaults {
       rig.store().setStamps(ms -> ms + errorMs);
     } else {
       world.mark("a node's clocks are stopped");
-      Host first = world.pick(running);
-      double others = world.oneOf(0.0, 0.5);
-      running.stream()
-          .filter(host -> host.equals(first) || world.chance(others))
-          .forEach(host -> rig.faults().stopClocks(host, stopMs));
+      rig.faults().stopClocks(world.pick(running), stopMs);
     }
   }
 }

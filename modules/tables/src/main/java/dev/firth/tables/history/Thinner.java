@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotSummary;
 
@@ -107,7 +106,7 @@ public final class Thinner {
         context.heads().checkpoint(name, table, context.heads().forReaders()),
         (definition, checkpoint) -> {
           Metadata history = checkpoint.append(table.history().tail());
-          return gaps(history, definition, erasedUpTo(table, history), nowMs)
+          return gaps(history, definition, nowMs)
               .thenCompose(gaps -> closeFirst(head, definition, history, gaps, tried));
         });
   }
@@ -130,21 +129,8 @@ public final class Thinner {
     return Futures.done();
   }
 
-  /**
-   * The versions with which the history is to begin after erasures. Each needs seconds to get its
-   * root, and beside streams the oldest of the recent versions would be thinned sooner, every time.
-   */
-  private static Set<Long> erasedUpTo(Head.Table table, Metadata history) {
-    return table.erasures().values().stream()
-        .flatMap(mark -> Stream.ofNullable(mark.sealed()))
-        .flatMap(seal -> history.firstFrom(seal).stream())
-        .map(Snap::id)
-        .collect(Collectors.toSet());
-  }
-
   /** The leases are read after the history, so they have every version that is old in it. */
-  private CompletableFuture<List<Gap>> gaps(
-      Metadata history, Definition table, Set<Long> awaited, long nowMs) {
+  private CompletableFuture<List<Gap>> gaps(Metadata history, Definition table, long nowMs) {
     Map<String, String> properties = table.properties();
     int recent = Expiry.recent(properties);
     record Plan(Expiry.Kept kept, List<Gap> gaps) {}
@@ -152,7 +138,7 @@ public final class Thinner {
         .loop()
         .compute(
             () -> {
-              Expiry.Kept kept = Expiry.kept(history, properties, nowMs).withLasting(awaited);
+              Expiry.Kept kept = Expiry.kept(history, properties, nowMs);
               return new Plan(kept, Gap.find(history, kept, recent));
             })
         .thenCompose(
