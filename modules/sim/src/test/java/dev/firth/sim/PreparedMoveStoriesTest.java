@@ -95,10 +95,13 @@ final class PreparedMoveStoriesTest {
     story.faults.hold(at(from, Step.CLAIM), 1_000);
     order();
     story.world.run(900);
-    story.faults.hold(at(to, Step.READ_HEAD), 6_000);
+    story.faults.hold(at(to, Step.READ_HEAD), FOREVER);
     story.until(this::isAdopted);
     Write write = story.send(story.stream(bucket).via(to.name()));
+    story.until(write::visible);
+    assertThat(story.owner(bucket)).isSameAs(to);
 
+    story.faults.heal();
     story.until(() -> write.acknowledged() || !Damages.damage(story).isEmpty());
 
     assertThat(Damages.damage(story)).isEmpty();
