@@ -16,8 +16,8 @@ A first try left the parent for good if its own parent had a name, as a run of o
 
 **Cost.** The engine still sees one snapshot that it expired, and the table writes two roots.
 
-**Schemas.** At first a commit that also removed schemas spared no parent either. Now the parent's own schema stays with it, and the first expiry after a further version takes that. So `itCanRemoveUnusedSchemasBesideTheGuard` now needs two. To give the parent a newer schema's ID looked simpler, but the library would take it for another snapshot, and delete its list. `soDoesOneThatAlsoRemovesSchemas` failed before, and `andOneThatAlsoRemovesSpecs` is expected to fail.
+**Left.** A commit that also removes schemas or specs spares no parent, which might need them. And if Firth joins history between the engine's two loads, the library deletes the old list of the snapshot that got a new parent. Both are loud, and loading again helps.
 
-**Left.** A commit that also removes specs spares no parent, since only its manifests could tell whether it needs them. To put all such removals off would put them off for ever in a busy table with a tag. And if Firth joins history between the engine's two loads, the library deletes the old list of the snapshot that got a new parent. Both are loud, and loading again helps.
+**An attempt for schemas.** We let the parent's own schema stay with it until a later expiry. That made `soDoesOneThatAlsoRemovesSchemas` pass. But Iceberg's own `CatalogTests.testRemoveUnusedSchemas` requires that the schemas are gone after the commit, so it was reverted. We had run only our own tests of expiry before committing it. To give the parent a newer schema's ID does not do either: the library would take it for another snapshot, and delete its list. What is left to try is that, with a copy of the list.
 
 **Test.** `EnginesNamesTest.aJavaEnginesExpiryLeavesTheReadersOfTheCurrentVersionAlone`.

@@ -21,4 +21,4 @@ We went through the open bugs of this kind once more. This says for each whether
 | An erasure waits for a log segment that it shares with a table that cannot commit | The segment would have to be written again without the erased table's rows, but segments are never replaced. It ends once that table is repaired or dropped. |
 | A second erasure takes followers' offsets if an engine's file had been rewritten before the first | The first must delete that file, and with it the proof that no row was updated to match the second. It would have to keep copies of engines' files too. The follower gets an error. |
 | An engine's search for orphans that is given a list of files deletes an old open import's | Firth hears nothing of that search. The files would have to lie outside the table's folder, which changes the format and the workers' rights. The commit is refused, so no row is lost. |
-| An expiry that also removes specs fails a running query | [The parent's manifests](../bugs/expiry-fails-readers.md) would have to be read for each such commit. The same for schemas is now fixed. |
+| An expiry that also removes schemas or specs fails a running query | The spared parent would need a newer schema and a copy of its list. [To keep its schema](../bugs/expiry-fails-readers.md) was built, and failed Iceberg's own tests of catalogs. |

@@ -171,12 +171,9 @@ final class EnginesExpiryTest extends HistoryFixture {
     append();
 
     engine().expireSnapshots().expireOlderThan(Long.MAX_VALUE).cleanExpiredMetadata(true).commit();
-    assertThat(engine().schemas()).as("with that of the spared parent").hasSize(2);
-    append();
-    engine().expireSnapshots().expireOlderThan(Long.MAX_VALUE).cleanExpiredMetadata(true).commit();
 
     assertThat(engine().schemas()).hasSize(1);
-    assertThat(files(cluster.read().newScan())).hasSize(3);
+    assertThat(files(cluster.read().newScan())).hasSize(2);
     Reachable.checkNothingIsMissing(cluster);
   }
 

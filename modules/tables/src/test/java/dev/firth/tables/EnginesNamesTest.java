@@ -183,6 +183,9 @@ final class EnginesNamesTest extends HistoryFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The expired parent cannot be spared without its schema",
+      withExceptions = AssertionError.class)
   void soDoesOneThatAlsoRemovesSchemas() {
     table = cluster.create(1);
     recreateWithoutStreams(Map.of());
@@ -210,30 +213,6 @@ final class EnginesNamesTest extends HistoryFixture {
     collect();
     assertThat(planned(cluster.read().newIncrementalAppendScan())).hasSize(3);
     Reachable.checkNothingIsMissing(cluster);
-
-    engine().newAppend().appendFile(newFile()).commit();
-    engine().expireSnapshots().expireOlderThan(Long.MAX_VALUE).cleanExpiredMetadata(true).commit();
-    assertThat(cluster.read().schemas()).containsOnlyKeys(0, 2);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The expired parent cannot be spared without the specs of its manifests",
-      withExceptions = AssertionError.class)
-  void andOneThatAlsoRemovesSpecs() {
-    table = cluster.create(1);
-    recreateWithoutStreams(Map.of());
-    engine().newAppend().appendFile(newFile()).commit();
-    tag("first");
-    engine().newAppend().appendFile(newFile()).commit();
-    engine().newAppend().appendFile(newFile()).commit();
-    engine().updateSpec().addField("robot").commit();
-    engine().updateSpec().addField("note").commit();
-    BaseTable reader = cluster.read();
-
-    engine().expireSnapshots().expireOlderThan(Long.MAX_VALUE).cleanExpiredMetadata(true).commit();
-
-    assertThatCode(() -> files(reader.newScan())).doesNotThrowAnyException();
   }
 
   private long stage(String job) {

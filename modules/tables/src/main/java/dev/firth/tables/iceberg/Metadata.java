@@ -12,7 +12,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -122,36 +121,6 @@ public record Metadata(
 
   public int schemaId() {
     return rest.required("current-schema-id").asInt();
-  }
-
-  /** With those schemas of earlier metadata that it has lost, and that these snapshots name. */
-  public Metadata withSchemasOf(List<Snap> needing, Metadata earlier) {
-    List<JsonNode> lost =
-        earlier
-            .rest
-            .required("schemas")
-            .valueStream()
-            .filter(schema -> needing.stream().anyMatch(snap -> snap.hasSchema(idOf(schema))))
-            .filter(
-                schema ->
-                    rest.required("schemas")
-                        .valueStream()
-                        .noneMatch(kept -> idOf(kept) == idOf(schema)))
-            .toList();
-    if (lost.isEmpty()) {
-      return this;
-    }
-    List<JsonNode> all =
-        Stream.concat(lost.stream(), rest.required("schemas").valueStream())
-            .sorted(Comparator.comparingInt(Metadata::idOf))
-            .toList();
-    ObjectNode more = rest.deepCopy();
-    more.putArray("schemas").addAll(all);
-    return new Metadata(more, sequence, updatedMs, refs, snapshots, log, previous);
-  }
-
-  private static int idOf(JsonNode schema) {
-    return schema.required("schema-id").asInt();
   }
 
   public Optional<Snap> current() {

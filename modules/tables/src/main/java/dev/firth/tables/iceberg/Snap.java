@@ -86,11 +86,6 @@ public record Snap(
     return tree().required("manifest-list").asText();
   }
 
-  /** Whether it was made under this schema. */
-  boolean hasSchema(int schemaId) {
-    return tree().path("schema-id").asInt(-1) == schemaId;
-  }
-
   public JsonNode summary() {
     return tree().path("summary");
   }

@@ -50,22 +50,19 @@ final class HistoryRules {
   /**
    * Keeps the parent of each oldest snapshot that an expiry leaves. When it cleans up by reach,
    * Iceberg's Java library would take a snapshot with another parent for expired, and delete the
-   * manifest list that its readers have. The parent's schema stays too, until a later expiry.
+   * manifest list that its readers have.
    */
   static Metadata withParentsSpared(Metadata before, Metadata after, long nowMs) {
     Ancestry earlier = new Ancestry(before);
-    List<Snap> spared =
+    Stream<Snap> spared =
         Gap.rootsLost(before, after).stream()
             .map(gap -> requireNonNull(earlier.get(gap.after().parent())))
             .distinct()
-            .map(parent -> parent.expiredAt(nowMs))
-            .toList();
-    return after
-        .withSnapshots(
-            Stream.concat(spared.stream(), after.snapshots().stream())
-                .sorted(Comparator.comparingLong(Snap::sequence))
-                .toList())
-        .withSchemasOf(spared, before);
+            .map(parent -> parent.expiredAt(nowMs));
+    return after.withSnapshots(
+        Stream.concat(spared, after.snapshots().stream())
+            .sorted(Comparator.comparingLong(Snap::sequence))
+            .toList());
   }
 
   /**

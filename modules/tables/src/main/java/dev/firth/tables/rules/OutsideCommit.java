@@ -257,13 +257,16 @@ public final class OutsideCommit {
                         : snap)
             .toList();
     Metadata next = withLogs(before, after.withSnapshots(snapshots), nowMs);
-    return removesSpecs() ? next : HistoryRules.withParentsSpared(before, next, nowMs);
+    return removesDefinitions() ? next : HistoryRules.withParentsSpared(before, next, nowMs);
   }
 
-  /** Only its manifests could tell whether an expired snapshot needs one of them. */
-  private boolean removesSpecs() {
+  /** An expired snapshot may have used the schemas and specs that go with it. */
+  private boolean removesDefinitions() {
     return request.updates().stream()
-        .anyMatch(MetadataUpdate.RemovePartitionSpecs.class::isInstance);
+        .anyMatch(
+            update ->
+                update instanceof MetadataUpdate.RemoveSchemas
+                    || update instanceof MetadataUpdate.RemovePartitionSpecs);
   }
 
   /** A table that an engine has made, with none of its versions dated in the future. */
