@@ -6,6 +6,7 @@ import dev.firth.sim.scenario.Plan.Site;
 import dev.firth.sim.world.Host;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The scenarios in which several nodes fail, together or in turn, while gateways write. */
@@ -82,6 +83,20 @@ final class Chains {
           for (int i = 0; i < victims; i++) {
             fault.accept(trial, trial.ownerOf(trial.hottest()));
           }
+          trial.run(12_000);
+        });
+  }
+
+  /** One failure should cost no write more than 5 s. */
+  static Plan atPeak(Consumer<Trial> fault) {
+    return new Plan(
+        new Site(16, _ -> Hardware.small(1), 6, Size.spread(16).likeS3(), 16, 24_000),
+        Workload.peakCell(),
+        new Limits(5_000, 10_000, Limits.ANY_MS, 0.05, 0),
+        trial -> {
+          trial.stealCpu(0.3);
+          trial.run(trial.world.between(2_000, 4_000));
+          fault.accept(trial);
           trial.run(12_000);
         });
   }

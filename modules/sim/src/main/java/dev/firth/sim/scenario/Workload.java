@@ -92,6 +92,18 @@ record Workload(
         8_000, 2, tables, true, List.of(new Relay("frames0", 130 / 1.68, 1_680_000, 8_000)));
   }
 
+  /**
+   * A cell at its peak: 428 MB/s, half through gateways. Those spread their rows evenly here, so
+   * the robots alone make up the hottest bucket's 46 MB/s.
+   */
+  static Workload peakCell() {
+    List<Table> tables = new ArrayList<>(skewed(new Table("frames", 64, 208, 16_000, 22), 2, 2.1));
+    List<Relay> relays =
+        tables.stream().map(it -> new Relay(it.name, it.mbPerS / 1.68, 1_680_000, 8_000)).toList();
+    tables.addAll(skewed(new Table("tail", 4, 12, 4_000, 1), 58, 1));
+    return new Workload(8_000, 2, tables, true, relays);
+  }
+
   /** Equal tables, which share so many MB/s from robots and so many writes from gateways. */
   static Workload even(int count, int buckets, double mbPerS, double relayedPerS) {
     List<Table> tables = skewed(new Table("t", buckets, mbPerS, 800, 1), count, 0);
