@@ -99,7 +99,7 @@ final class CellsStoriesTest {
     Member taker = mates.getLast();
     long load = 5 * FlowLimits.SHARE_COST;
     Displacement notice =
-        new Displacement(mates.getFirst(), taker, new BucketLoad(key, BUCKETS, load));
+        new Displacement(mates.getFirst(), taker, new BucketLoad(key, BUCKETS, load), Map.of());
 
     heir.announce(notice);
     world.run(20_000);

@@ -81,6 +81,16 @@ final class Deal {
    */
   static Map<BucketLoad.Key, Member> of(
       Plan known, Member leaving, List<BucketLoad> buckets, List<Member> others) {
+    return after(Map.of(), known, leaving, buckets, others);
+  }
+
+  /** As {@link #of}, after another deal that has just given these loads to the nodes, by URL. */
+  static Map<BucketLoad.Key, Member> after(
+      Map<String, Long> given,
+      Plan known,
+      Member leaving,
+      List<BucketLoad> buckets,
+      List<Member> others) {
     if (others.isEmpty() || buckets.isEmpty()) {
       return Map.of();
     }
@@ -90,6 +100,8 @@ final class Deal {
                 Stream.concat(others.stream(), Stream.of(leaving)).map(Member::url).toList())
             : known;
     Deal deal = new Deal(plan, leaving, buckets, others);
+    Stream.concat(deal.mates.stream(), deal.outsiders.stream())
+        .forEach(taker -> taker.given = given.getOrDefault(taker.node.url(), 0L));
     BucketLoad.groups(buckets, deal.wide).forEach(deal::give);
     return deal.dealt;
   }

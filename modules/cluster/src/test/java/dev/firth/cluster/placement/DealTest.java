@@ -2,6 +2,7 @@ package dev.firth.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.firth.cluster.Member;
 import dev.firth.wire.TableRef;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -152,6 +153,32 @@ class DealTest {
     model.kill(model.owners.get(hot));
 
     assertThat(model.owners.get(hot)).isIn(cell);
+  }
+
+  @Test
+  void theBucketsThatMakeWayAvoidTheNodesThatGetTheDeadOnes() {
+    Model model = new Model(0, 12);
+    TableRef table = model.table(48, 1, n -> n == 0 ? 0.45 : 0.07);
+    List.of("n1", "n3", "n5", "n7", "n9").forEach(node -> model.speeds.put(node, 1.15));
+    model.weigh();
+    String dead = model.owners.get(new BucketLoad.Key(table, 0));
+    model.speeds.remove(dead);
+    List<BucketLoad> left = model.keysOn(dead).stream().map(model::of).toList();
+    Map<BucketLoad.Key, Member> dealt =
+        Deal.of(model.plan, Model.member(dead), left, model.members());
+    Displacement notice = Displacement.of(model.plan, Model.member(dead), left, dealt).getFirst();
+    List<BucketLoad> own = model.keysOn(notice.to().url()).stream().map(model::of).toList();
+    model.speeds.remove(notice.to().url());
+
+    Map<BucketLoad.Key, Member> displaced =
+        Deal.after(
+            notice.given(),
+            model.plan,
+            notice.to(),
+            notice.displaced(model.plan, own),
+            model.members());
+
+    assertThat(displaced.values()).hasSize(4).doesNotContainAnyElementsOf(dealt.values());
   }
 
   @Test

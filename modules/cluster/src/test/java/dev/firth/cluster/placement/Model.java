@@ -155,7 +155,7 @@ final class Model {
         .toList();
   }
 
-  private BucketLoad of(BucketLoad.Key key) {
+  BucketLoad of(BucketLoad.Key key) {
     return new BucketLoad(key, tables.get(key.table()).buckets(), 1 + blurred(loads.get(key)));
   }
 
