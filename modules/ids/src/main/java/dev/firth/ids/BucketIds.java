@@ -14,6 +14,9 @@ public interface BucketIds {
   /** The runs that are on the store now. */
   List<IdSnapshot.Run> storedRuns();
 
+  /** Starts to read what answers the repeats of the last owner's last writes. */
+  void expectRepeats();
+
   Sighting find(String id);
 
   /**

@@ -55,6 +55,23 @@ class StoredWriteIdsTest {
   }
 
   @Test
+  void anHeirThatExpectsRepeatsKnowsTheLatestAtOnceAndReadsOlderOnesLater() {
+    Rig rig = new Rig(1, 1, ROOMY);
+    rig.write(0, "old");
+    rig.checkpoint();
+    rig.write(0, "latest");
+    rig.takeOver(rig.checkpoint());
+    BucketIds heir = rig.buckets.getFirst();
+
+    heir.expectRepeats();
+    rig.loop.advance(1_000);
+
+    assertThat(heir.find("latest")).isEqualTo(new Sighting.Recent(1, 1, 0, 0));
+    assertThat(heir.find("old")).isInstanceOf(Sighting.Pending.class);
+    assertThat(rig.recall(0, "old")).isEqualTo(new Sighting.Recent(0, 1, 0, 0));
+  }
+
+  @Test
   void detailsSurviveTwoHandoffsAndThenExpire() {
     Rig rig = new Rig(1, 1, ROOMY);
     Sighting.Recent first = new Sighting.Recent(0, 7, 2, -5);

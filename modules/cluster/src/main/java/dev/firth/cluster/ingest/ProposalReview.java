@@ -85,12 +85,17 @@ final class ProposalReview {
       return Promise.Finding.USED;
     }
     boolean current = table.takes(write.basis());
-    if (known && !seen.isEmpty()) {
+    if (known && !seen.isEmpty() && !seen.stream().allMatch(this::isDurable)) {
       known = isOver(table.durability(write.id()));
     }
     return known
         ? new Promise.Finding(current ? Promise.State.READY : Promise.State.OUTDATED, seen)
         : Promise.Finding.UNKNOWN;
+  }
+
+  /** A repeat must not wait for the backlog that has been logged since its first try. */
+  private boolean isDurable(Promise.Seen seen) {
+    return table.bucket(seen.bucket()) instanceof OwnedBucket bucket && bucket.isDurable(seen);
   }
 
   private boolean isUsed(Proposal.Write write) {
