@@ -4,6 +4,7 @@ import static dev.firth.sim.Damages.A_WHILE_MS;
 import static dev.firth.sim.Damages.store;
 import static dev.firth.sim.Story.FOREVER;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.firth.cluster.log.DeadLog;
@@ -15,9 +16,11 @@ import dev.firth.sim.load.Stream;
 import dev.firth.sim.load.WholeWrite;
 import dev.firth.sim.world.Host;
 import dev.firth.sim.world.Request;
+import dev.firth.wire.Answer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Orders of events around a bundle's outcome that random seeds seldom reach. */
@@ -127,6 +130,47 @@ final class BundleRacesStoriesTest {
     story.world.run(4_000);
 
     assertThat(writers.stop().longestWaitMs).isLessThan(1_000);
+    story.end();
+  }
+
+  @Stories
+  void aRepeatWaitsForNothingThatWasLoggedAfterItsFirstTry(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    story.rig.store().setLatency(10, 20);
+    List<Host> two =
+        java.util.stream.Stream.of(stage.second, stage.third)
+            .sorted(comparingInt(stage::bucketOf))
+            .toList();
+    Write first = stage.send("repeated", two.getFirst(), two.getLast())[0];
+    story.until(first::acknowledged);
+    story.faults.hold(Story.at(two.getLast(), Step.SEGMENT), 2_000);
+    Write backlog = story.send(stage.anotherClient(two.getLast()));
+    story.world.run(100);
+
+    Answer answer = story.await(then -> stage.streamTo(two.getFirst()).repeat(first, then));
+
+    assertThat(answer).isInstanceOf(Answer.Ack.class);
+    assertThat(backlog.acknowledged()).isFalse();
+    story.end();
+  }
+
+  @Stories
+  void heirsStoreWriteIdsWhileTheyStoreTheVerdict(long seed) {
+    Stage stage = new Stage(seed);
+    Story story = stage.story;
+    story.rig.store().setLatency(5, 10);
+    stage.coordinateAt(stage.second);
+    story.until(stage.send("last", stage.second, stage.third)[0]::acknowledged);
+    Predicate<Request> verdict = put -> put.writes() && put.key().startsWith("verdicts/");
+    story.faults.delay(verdict.or(put -> Step.of(put) == Step.IDS), 1_000, 1_000, 5_000);
+    int bucket = stage.bucketOf(stage.second);
+    long killedMs = story.world.nowMs();
+
+    story.faults.crash(stage.second, 30_000);
+    story.until(() -> story.owner(bucket) != stage.second);
+
+    assertThat(story.world.nowMs() - killedMs).isBetween(1_000L, 1_900L);
     story.end();
   }
 

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -67,8 +68,12 @@ final class Inquest {
     this.untilMs = context.loop().nowMs() + Timeouts.HOLD_MS;
   }
 
-  /** Answers with the verdict that is on the store, which may be another heir's. */
-  CompletableFuture<Verdict> hold() {
+  /**
+   * Answers with the verdict that is on the store, which may be another heir's.
+   *
+   * @param judged is given this heir's own before that is put. It is the same unless it is late.
+   */
+  CompletableFuture<Verdict> hold(Consumer<Verdict> judged) {
     List<Note.Begin> open =
         ownParts.stream()
             .flatMap(part -> Stream.ofNullable(part.begin()))
@@ -80,7 +85,13 @@ final class Inquest {
     return Futures.each(
             open.stream().flatMap(begin -> begin.owners().stream()).distinct().toList(),
             owner -> loggedBy(owner).thenAccept(bundles -> logged.put(owner, bundles)))
-        .thenCompose(_ -> context.storage().swap(key, null, Json.write(judge(open, logged))))
+        .thenCompose(
+            _ -> {
+              Verdict own = judge(open, logged);
+              var put = context.storage().swap(key, null, Json.write(own));
+              judged.accept(own);
+              return put;
+            })
         .thenApply(swap -> Stored.require(key, swap.current(), Verdict.class).value());
   }
 

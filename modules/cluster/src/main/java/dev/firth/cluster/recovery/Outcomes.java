@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +39,25 @@ final class Outcomes {
   private @Nullable CompletableFuture<Verdict> verdict;
   private long retryMs;
 
+  /** This heir's own verdict, which it knows a trip or two before the one that is on the store. */
+  private final CompletableFuture<Verdict> expected = new CompletableFuture<>();
+
   Outcomes(Context context, String incarnation) {
     this.context = context;
     this.incarnation = incarnation;
     this.rounds = new RoundOutcomes(context, incarnation);
+  }
+
+  /**
+   * Starts to read the outcomes of other coordinators' bundles, before the log is sealed. An abort
+   * that one of those has forgotten by then is in the log for good.
+   */
+  void readAhead(List<Part> logged) {
+    logged.stream()
+        .flatMap(part -> Stream.ofNullable(part.tentative()))
+        .map(Note.Tentative::coordinator)
+        .filter(coordinator -> !coordinator.equals(incarnation))
+        .forEach(coordinator -> readings.computeIfAbsent(coordinator, id -> read(id, null)));
   }
 
   /** Takes what decides the bundles that the log's writer coordinated, and starts it. */
@@ -52,6 +68,14 @@ final class Outcomes {
 
   boolean hasVerdict() {
     return verdict != null && verdict.state() == CompletableFuture.State.SUCCESS;
+  }
+
+  void expect(Verdict own) {
+    expected.complete(own);
+  }
+
+  boolean wasAsExpected() {
+    return hasVerdict() && requireNonNull(verdict).join().equals(expected.getNow(null));
   }
 
   void seekVerdict() {
@@ -69,19 +93,42 @@ final class Outcomes {
    * <p>It waits for as long as a coordinator has not decided, or until the caller ends the result.
    */
   CompletableFuture<List<Part>> counted(TableRef table, List<Part> logged) {
-    TableParts parts = new TableParts(logged);
     CompletableFuture<List<Part>> counted = new CompletableFuture<>();
-    long sinceMs = context.loop().nowMs();
-    Futures.pipe(
-        Futures.map(
-                parts.parts(),
-                part ->
-                    part.tentative() instanceof Note.Tentative bundle
-                        ? commits(bundle, sinceMs, counted)
-                        : completedFuture(true))
-            .thenCompose(commits -> rounds.counted(table, parts.counted(commits))),
-        counted);
+    Futures.pipe(countedBy(requireNonNull(verdict), table, logged, counted), counted);
     return counted;
+  }
+
+  /**
+   * What {@link #counted} will give if this heir's own verdict is the one that is stored. It is
+   * never known if that comes first.
+   */
+  CompletableFuture<List<Part>> likelyCounted(
+      TableRef table, List<Part> logged, CompletableFuture<?> sure) {
+    return expected.thenCompose(
+        _ ->
+            hasVerdict() || sure.isDone()
+                ? new CompletableFuture<>()
+                : countedBy(expected, table, logged, sure));
+  }
+
+  private CompletableFuture<List<Part>> countedBy(
+      CompletableFuture<Verdict> own,
+      TableRef table,
+      List<Part> logged,
+      CompletableFuture<?> wanted) {
+    TableParts parts = new TableParts(logged);
+    long sinceMs = context.loop().nowMs();
+    return Futures.map(
+            parts.parts(),
+            part -> {
+              if (!(part.tentative() instanceof Note.Tentative bundle)) {
+                return completedFuture(true);
+              }
+              return bundle.coordinator().equals(incarnation)
+                  ? own.thenApply(found -> found.commits(bundle.bundle()))
+                  : commits(bundle, sinceMs, wanted);
+            })
+        .thenCompose(commits -> rounds.counted(table, parts.counted(commits)));
   }
 
   /**
@@ -112,9 +159,6 @@ final class Outcomes {
   private CompletableFuture<Boolean> commits(
       Note.Tentative bundle, long sinceMs, CompletableFuture<?> wanted) {
     String coordinator = bundle.coordinator();
-    if (coordinator.equals(incarnation)) {
-      return requireNonNull(verdict).thenApply(found -> found.commits(bundle.bundle()));
-    }
     CompletableFuture<StoredOutcomes> reading =
         readings.computeIfAbsent(coordinator, id -> read(id, null));
     return reading.thenCompose(

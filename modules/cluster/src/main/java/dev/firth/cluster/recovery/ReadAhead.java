@@ -112,6 +112,7 @@ final class ReadAhead {
   CompletableFuture<Contents> seal(Progress progress) {
     Reads from = reads(progress);
     others.seal().ifPresent(log::sealedAt);
+    Futures.on(from.parts(), parts -> ours(parts).values().forEach(outcomes::readAhead), _ -> {});
     CompletableFuture<DeadLog.Sealed> whole =
         from.parts()
             .exceptionally(_ -> List.of())
@@ -144,7 +145,9 @@ final class ReadAhead {
                 throw new FirthException(
                     ErrorCode.UNAVAILABLE, "The log of " + suspect.name() + " is damaged");
               }
-              return tools.bundles().verdictOn(suspect.id(), progress.decisions(), parts);
+              return tools
+                  .bundles()
+                  .verdictOn(suspect.id(), progress.decisions(), parts, outcomes::expect);
             });
   }
 
@@ -173,6 +176,16 @@ final class ReadAhead {
               return List.of();
             })
         .thenApply(table::withOnly);
+  }
+
+  /** See {@link Outcomes#likelyCounted}. It may never complete. */
+  CompletableFuture<TableRecovery> likelyCounted(TableRecovery table, CompletableFuture<?> sure) {
+    return outcomes.likelyCounted(table.ref(), table.parts(), sure).thenApply(table::withOnly);
+  }
+
+  /** Whether {@link #likelyCounted} has proved right. */
+  boolean wasAsExpected(TableRef table) {
+    return outcomes.wasAsExpected() && !incomplete.containsKey(table);
   }
 
   /** A coordinator may be stuck for good, and the table dropped to get rid of it. */

@@ -251,21 +251,24 @@ final class SealedLog {
         Futures.map(
             logged.entries().keySet(),
             bucket -> records.readMarked(logged.ref(), bucket, logged.lastEpoch(bucket)));
-    return from.counted(logged, () -> troubled.add(logged.ref()))
-        .thenCompose(
-            table ->
-                Futures.both(
-                    from.takeRescue(table),
-                    reading,
-                    (begun, reads) ->
-                        begun.head().isEmpty()
-                            ? close(reads).thenApply(_ -> new Rescued(Futures.done()))
-                            : requireCovered(table, begun.head().get(), reads)
-                                .thenCompose(
-                                    renew ->
-                                        renew
-                                            ? recover(logged)
-                                            : recover(table, begun, reads, readAt))));
+    CompletableFuture<TableRecovery> counted =
+        from.counted(logged, () -> troubled.add(logged.ref()));
+    IdsAhead ahead =
+        new IdsAhead(tools.ids(), from, logged, counted, reading.thenApply(this::stillOwned));
+    return counted.thenCompose(
+        table ->
+            Futures.both(
+                from.takeRescue(table),
+                reading,
+                (begun, reads) ->
+                    begun.head().isEmpty()
+                        ? close(reads).thenApply(_ -> new Rescued(Futures.done()))
+                        : requireCovered(table, begun.head().get(), reads)
+                            .thenCompose(
+                                renew ->
+                                    renew
+                                        ? recover(logged)
+                                        : recover(table, begun, reads, readAt, ahead))));
   }
 
   /**
@@ -286,7 +289,7 @@ final class SealedLog {
 
   /** The records were read after the seal, and no earlier than {@code readAt}. */
   private CompletableFuture<Rescued> recover(
-      TableRecovery table, Rescue.Begun begun, List<Read> reads, ClockDate readAt) {
+      TableRecovery table, Rescue.Begun begun, List<Read> reads, ClockDate readAt, IdsAhead ahead) {
     List<Read> left = stillOwned(reads);
 
     Rescue.Records records =
@@ -295,7 +298,8 @@ final class SealedLog {
             reads.stream().flatMap(this::otherTails).toList());
     CompletableFuture<Optional<StreamTable>> rescued =
         tools.rescue().finish(source.log(), table.parts(), begun, records);
-    CompletableFuture<List<Read>> handed = handOn(table, left, begun.head().orElseThrow(), rescued);
+    CompletableFuture<List<Read>> handed =
+        handOn(table, left, begun.head().orElseThrow(), rescued, ahead);
     return rescued.thenApply(
         head ->
             new Rescued(
@@ -369,14 +373,15 @@ final class SealedLog {
       TableRecovery table,
       List<Read> left,
       StreamTable head,
-      CompletableFuture<Optional<StreamTable>> rescued) {
+      CompletableFuture<Optional<StreamTable>> rescued,
+      IdsAhead ahead) {
     if (left.isEmpty()) {
       return completedFuture(List.of());
     }
     handingOn++;
     decidedMs = context.loop().nowMs();
     return queue
-        .run(table.ref(), () -> swapRecords(table, left, head, rescued))
+        .run(table.ref(), () -> swapRecords(table, left, head, rescued, ahead))
         .whenComplete((_, _) -> handoverEnded());
   }
 
@@ -384,13 +389,14 @@ final class SealedLog {
       TableRecovery table,
       List<Read> left,
       StreamTable before,
-      CompletableFuture<Optional<StreamTable>> rescued) {
+      CompletableFuture<Optional<StreamTable>> rescued,
+      IdsAhead ahead) {
     requireUnderWay();
     StreamTable head =
         rescued.state() == Future.State.SUCCESS ? rescued.join().orElse(before) : before;
     List<Integer> indexes = IntStream.range(0, left.size()).boxed().toList();
     return Futures.done()
-        .thenCompose(_ -> tools.ids().extend(left.stream().map(table::ids).toList()))
+        .thenCompose(_ -> ahead.store(table, left))
         .thenCombine(dealt, (ids, _) -> ids)
         .thenCompose(
             ids ->
