@@ -46,7 +46,7 @@ def test_a_woken_node_passes_on_no_write_under_a_revoked_token(tmp_path: Path) -
         columns = ["n long", "--key", "n", "--buckets", "1"]
         cluster.firth("table", "create", "test.t", *columns, "--token", admin)
         # Its drain leaves the bucket to the other node, so it can only pass writes on.
-        stack.enter_context(cluster.restarted(cluster.nodes[1], SETTINGS | clocks))
+        stack.enter_context(cluster.restarted(cluster.nodes[1], {**SETTINGS, **clocks}))
         assert cluster.request("POST", WRITES, [{"n": 0}], headers(admin, "first"))[0] == 200
         woken = cluster.nodes[1]
         waiting = HTTPConnection(woken.http.removeprefix("http://"))
@@ -55,7 +55,7 @@ def test_a_woken_node_passes_on_no_write_under_a_revoked_token(tmp_path: Path) -
         def send(token: str, write_id: str) -> None:
             json_type = {"Content-Type": "application/json"}
             waiting.request(
-                "POST", WRITES, json.dumps([{"n": 1}]), headers(token, write_id) | json_type
+                "POST", WRITES, json.dumps([{"n": 1}]), {**headers(token, write_id), **json_type}
             )
 
         def status() -> int:
