@@ -3,6 +3,7 @@ package dev.firth.runtime;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.FirthException;
+import dev.firth.wire.Lease;
 import dev.firth.wire.Request;
 import dev.firth.wire.Timeouts;
 import io.netty.buffer.ByteBuf;
@@ -25,10 +26,11 @@ public interface Peers {
 
   /**
    * As {@link #call}, on a connection apart, so that no other call queues behind its rows. The
-   * request must stay valid until the call ends, and need not be released.
+   * request must stay valid until the call ends, and for as long as its lease is retained. It need
+   * not be released.
    */
   default CompletableFuture<byte[]> callWithRows(
-      String url, String operation, ByteBuf request, long timeoutMs) {
+      String url, String operation, ByteBuf request, Lease lease, long timeoutMs) {
     return call(url, operation, ByteBufUtil.getBytes(request), timeoutMs);
   }
 

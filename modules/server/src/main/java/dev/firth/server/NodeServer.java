@@ -101,7 +101,9 @@ public final class NodeServer implements AutoCloseable {
     gate = new Gate(settings.tokens(), settings.http().getAddress().isLoopbackAddress(), catchUp);
     peers =
         new NettyPeers(
-            loop, new NodeDialer(loop, settings.tls(), settings.tokens(), introductions));
+            loop,
+            new NodeDialer(loop, settings.tls(), settings.tokens(), introductions),
+            threads.calls());
     environment =
         new Environment(
             loop,
@@ -346,7 +348,7 @@ public final class NodeServer implements AutoCloseable {
             puts.upgrade()),
         Map.of(
             NettyPeers.PROTOCOL,
-            new Upgrade(loop.events(), peers::accept),
+            new Upgrade(threads.calls(), peers::accept),
             Frames.PEER_PROTOCOL,
             forwarded.upgradeFor(Sender.PEER)),
         introductions);

@@ -15,6 +15,9 @@ final class Splitter {
   /** A larger write is split off the loop. */
   private static final int SMALL_BYTES = 64 << 10;
 
+  /** So is one of more rows, as finding their buckets takes longer than handing it over. */
+  private static final int FEW_ROWS = 64;
+
   private final Context context;
   private final OwnedTable table;
   private final BiConsumer<PendingWrite, @Nullable Throwable> ended;
@@ -40,7 +43,7 @@ final class Splitter {
     RowSchema first = table.schemaUnder(current.firstBuckets(), share.schemaId());
     RowSchema now = table.schemaUnder(buckets, share.schemaId());
     int home = table.homeOf(share.id(), buckets);
-    if (share.rows().remaining() <= SMALL_BYTES) {
+    if (share.rows().remaining() <= SMALL_BYTES && share.rowCount() <= FEW_ROWS) {
       write.split = SplitWrite.of(share, first, now, home);
       return write.split;
     }

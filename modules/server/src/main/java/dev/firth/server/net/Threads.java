@@ -34,6 +34,7 @@ public final class Threads implements AutoCloseable {
   private static final long HEAP_PER_HUGE_ROW = 256 << 20;
 
   private final EventLoopGroup protocolGroup = Transport.newGroup("protocol", 1);
+  private final EventLoopGroup calls = LARGE ? Transport.newGroup("calls", 1) : protocolGroup;
   private final EventLoopGroup pulseGroup = Transport.newGroup("pulse", 1);
   private final EventLoopGroup io = Transport.newGroup("io", Math.clamp(CORES / 2, 1, 4), NEW_WORK);
   private final EventLoopGroup streams =
@@ -91,6 +92,14 @@ public final class Threads implements AutoCloseable {
     return forwarded;
   }
 
+  /**
+   * Runs the connections on which peers call, and those that carry rows to them. On a large machine
+   * the protocol loop is full long before the cores are, so it is spared their copying.
+   */
+  public EventLoopGroup calls() {
+    return calls;
+  }
+
   /** Runs connections to the store. */
   public EventLoopGroup store() {
     return store;
@@ -113,7 +122,7 @@ public final class Threads implements AutoCloseable {
 
   /** Why this process can no longer serve, and should be restarted, if that is so. */
   public Optional<String> trouble() {
-    for (EventLoopGroup group : List.of(io, streams, forwarded, pulseGroup, store)) {
+    for (EventLoopGroup group : List.of(io, streams, forwarded, calls, pulseGroup, store)) {
       for (EventExecutor thread : group) {
         if (thread.isShuttingDown()) {
           return Optional.of("One of its threads has ended");
@@ -128,7 +137,7 @@ public final class Threads implements AutoCloseable {
   @Override
   public void close() {
     List.of(compute, bulk, parsers, readers, background).forEach(ExecutorService::shutdownNow);
-    List.of(io, streams, forwarded, protocolGroup, pulseGroup, store).stream()
+    List.of(io, streams, forwarded, calls, protocolGroup, pulseGroup, store).stream()
         .map(group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS))
         .toList()
         .forEach(end -> end.awaitUninterruptibly(2, TimeUnit.SECONDS));

@@ -26,7 +26,7 @@ final class CallFrames extends LengthFieldBasedFrameDecoder {
    * A call or its answer, which has the same tag.
    *
    * @param label a call's operation; {@link #OK}; or a refusal's code, whose body is its message
-   * @param body in the buffers that it was read into, which a handler must retain to keep
+   * @param body in the buffers that it was read into, which its handler releases
    */
   record Frame(int tag, String label, ByteBuf body) {}
 
@@ -69,15 +69,14 @@ final class CallFrames extends LengthFieldBasedFrameDecoder {
   }
 
   @Override
-  protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
+  protected @Nullable Frame decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
     if (!(super.decode(context, in) instanceof ByteBuf bytes)) {
       return null;
     }
     try {
       int tag = bytes.readInt();
       String label = bytes.readString(bytes.readUnsignedByte(), UTF_8);
-      context.fireChannelRead(new Frame(tag, label, bytes));
-      return null;
+      return new Frame(tag, label, bytes.retain());
     } finally {
       bytes.release();
     }

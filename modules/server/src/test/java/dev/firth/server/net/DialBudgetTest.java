@@ -23,7 +23,8 @@ class DialBudgetTest {
             return url.startsWith("dead")
                 ? CompletableFuture.failedFuture(new IOException("Connection refused"))
                 : CompletableFuture.completedFuture(new EmbeddedChannel());
-          });
+          },
+          new EmbeddedChannel().eventLoop());
 
   @Test
   void manyDeadNodesShareOneBudgetAndHoldUpNoLiveOne() {

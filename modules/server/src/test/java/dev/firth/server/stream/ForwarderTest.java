@@ -74,7 +74,8 @@ class ForwarderTest extends StreamFixture {
     EmbeddedChannel old = new EmbeddedChannel();
     EmbeddedChannel successor = new EmbeddedChannel();
     var channels = List.<Channel>of(old, successor).iterator();
-    NettyPeers peers = new NettyPeers(loop, (_, _, _) -> completedFuture(channels.next()));
+    NettyPeers peers =
+        new NettyPeers(loop, (_, _, _) -> completedFuture(channels.next()), old.eventLoop());
     List<Answer> answers = new ArrayList<>();
     peers.forward("http://far", share("w:1"), answers::add);
     loop.advance(50);
@@ -120,7 +121,8 @@ class ForwarderTest extends StreamFixture {
             (_, _, _) -> {
               dials.incrementAndGet();
               return CompletableFuture.failedFuture(new IOException("refused"));
-            });
+            },
+            new EmbeddedChannel().eventLoop());
     List<Answer> answers = new ArrayList<>();
     for (int n = 0; n < 1_000; n++) {
       forwarder.forward("http://dead", share("w:" + n), answers::add);

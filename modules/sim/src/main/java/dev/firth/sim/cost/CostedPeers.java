@@ -3,6 +3,7 @@ package dev.firth.sim.cost;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Peers;
 import dev.firth.wire.Answer;
+import dev.firth.wire.Lease;
 import dev.firth.wire.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -36,7 +37,7 @@ final class CostedPeers implements Peers {
   /** Sampled rows stand for more, which cross both machines' links first. */
   @Override
   public CompletableFuture<byte[]> callWithRows(
-      String url, String operation, ByteBuf request, long timeoutMs) {
+      String url, String operation, ByteBuf request, Lease lease, long timeoutMs) {
     byte[] message = ByteBufUtil.getBytes(request);
     if (machine.scale == 1 || !(datacenter.running(url) instanceof Machine peer)) {
       return call(url, operation, message, timeoutMs);
