@@ -16,7 +16,7 @@
 
 **Tables of 0.6.0** keep their strings. Text loads. Other values stop the job, which names the two `firth table alter` commands.
 
-**Left as decided.** A Parquet column of null doubles is a double, so later text for it is refused. The tester's script expected otherwise, and its copy leaves that case out.
+**Left as decided.** A Parquet column of null doubles is a double, so later text for it is refused. The tester's script expected otherwise, and its copy leaves that case out. The script for a new field of only nulls writes a file and then imports its copy, which now [rightly stops](three-commands-knew-a-file-in-three-ways.md). Its write, which the field used to stop, passes.
 
 **Two more scripts were changed in copies.** One had an engine append to the empty column, which no longer exists, so the engine now adds it first. The other sent the same two rows with `firth write` and then imported a copy, which [must now stop](three-commands-knew-a-file-in-three-ways.md), so it imports other rows.
 
