@@ -18,3 +18,5 @@ The tests are `SlowNodesTest` and `MixedWritesInACutTest`. A script cannot slow 
 **What failed.** Delaying one node's messages to its peers by 1.2 s gave waits of 8.4 s, and delaying its puts more and more made it give way in time. The misses seem to need a link whose queue grows with the bytes that are sent.
 
 **Not shown.** The busiest node gives way in a burst because of the collector's pauses, which the simulation lacks.
+
+**Later,** [relief by lateness](../decisions/relief-by-lateness.md) fixed the fourth and fifth rows, and scripts can now slow a machine down.

@@ -111,6 +111,23 @@ class HealthStoriesTest {
   }
 
   @Stories
+  void theBusiestNodeIsNotDeposedForItsCollectorsPauses(long seed) {
+    Story story = new Story(seed, 1);
+    Stream stream = story.stream(0);
+    story.write(stream);
+    Host owner = story.owner(0);
+    owner.pretend(1, 0.7);
+    story.writeFor(stream, 2_000);
+
+    story.faults.stutter(owner, 450, 250, 12_000);
+    story.writeFor(stream, 13_000);
+
+    assertThat(owner.node().status().ready()).isTrue();
+    assertThat(incarnations(owner)).isOne();
+    story.end();
+  }
+
+  @Stories
   void nobodyIsDeposedWhenAllStutter(long seed) {
     Story story = new Story(seed, 16);
     List<Stream> streams = streams(story, 3);

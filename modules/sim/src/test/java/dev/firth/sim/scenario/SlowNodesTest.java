@@ -92,6 +92,14 @@ class SlowNodesTest {
         SlowNodesTest::longWaits);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A slow node is noticed only once the takeover is over, and the two backlogs add up",
+      withExceptions = AssertionError.class)
+  void writesAreAnsweredInTimeThoughANodeStarvesJustAfterAKill() {
+    assertNoSeed(seed -> longWaits(run(seed, SlowNodes.slowHeir())));
+  }
+
   private static void assertNoWorseThanAbsent(
       Hardware slow,
       List<Hardware> others,
@@ -111,7 +119,6 @@ class SlowNodesTest {
         .isEmpty();
   }
 
-  /** A broken check, such as that of lost rows, must not pass for the expected failure. */
   private static Figures run(
       long seed, List<Hardware> machines, Workload load, Consumer<Trial> script) {
     Iterator<Hardware> next = machines.iterator();
@@ -123,9 +130,13 @@ class SlowNodesTest {
             Size.spread(8).likeS3(),
             load.relays().isEmpty() ? 32 : 16,
             15_000);
+    return run(seed, new Plan(site, load, Limits.PROMISES, script));
+  }
+
+  /** A broken check, such as that of lost rows, must not pass for the expected failure. */
+  private static Figures run(long seed, Plan plan) {
     try {
-      return new Trial(new World(seed, null), new Plan(site, load, Limits.PROMISES, script), null)
-          .run();
+      return new Trial(new World(seed, null), plan, null).run();
     } catch (AssertionError broken) {
       throw new IllegalStateException(broken);
     }
