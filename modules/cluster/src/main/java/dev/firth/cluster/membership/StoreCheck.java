@@ -112,10 +112,10 @@ final class StoreCheck {
 
   private void conclude(String key, Testimony testimony, CompletableFuture<Void> answered) {
     if (testimony == Testimony.NONE || answered.isDone() || context.life().over()) {
-      answered.complete(null);
-      // A process that is slow for everyone should not be read all the time.
+      // What is stuck or slow for everyone should not be read all the time.
+      long pauseMs = answered.complete(null) ? 2 * Timing.BEAT_MS : Timing.TRIP_MS;
       boolean slow = context.storage().knowsProcesses() && context.storage().isSlow(key);
-      context.life().after(slow ? Timing.HINDERED_MS : Timing.TRIP_MS, () -> looking = false);
+      context.life().after(slow ? Timing.HINDERED_MS : pauseMs, () -> looking = false);
     } else if (testimony == Testimony.READABLE) {
       cleared = answered;
       giveWay.accept("other nodes can read " + key + " and it cannot");
