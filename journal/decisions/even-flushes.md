@@ -81,3 +81,22 @@ Four nodes on eight cores then took a quarter of `fleet`, with an import and a k
 | 0 | 3.36, 3.39 | 0.50, 0.54 | 2.04, 2.28; 3.5, 3.6 |
 | 1 | 3.37, 3.55 | 0.56, 0.62 | 2.26, 2.80; 4.0, 4.3 |
 | The JVM's own | 3.37, 3.41 | 0.59, 0.61 | 2.25, 2.33; 3.6, 3.8 |
+
+Then all of `fleet-kill` ran on the default store, at 148b8aba, in turn. Every row was checked. **Every run broke the 15 s, and none counts.**
+
+| Limits | Host's wait | MB/s | MB/s per core | Optimising compiler | Ack: median, p99, longest | Longest refusal | Longest to be visible |
+|---|---|---|---|---|---|---|---|
+| 0 | 17 s | 1,179 | 89.8 | 0.97 | 2.2, 16.0, **25.6 s** | 8.0 s | 7.8 s |
+| The JVM's own | 2 s | 1,270 | 97.2 | 1.16 | 1.2, 14.2, **21.0 s** | 7.2 s | 6.5 s |
+| 0 | 1 s | 1,241 | 97.2 | 0.88 | 1.4, 15.1, **23.9 s** | 7.7 s | 6.6 s |
+| The JVM's own | 1 s | 1,288 | 99.3 | 1.10 | 1.1, 13.2, **19.3 s** | 6.4 s | 6.6 s |
+| 0 | 13 s | 1,121 | 88.8 | 0.97 | 2.5, 19.0, **27.0 s** | 10.1 s | 7.1 s |
+| The JVM's own | 1 s | 1,309 | 99.0 | 1.14 | 1.0, 13.8, **20.7 s** | 4.8 s | 6.3 s |
+
+The JVM's own limits were better in each pair, but had the quieter host in two. Beside the one quiet run with zero they gain 0 to 2% for each core, and 3 to 5 s of the longest wait. So this takeover gives no reason for limits of zero. Calm `fleet` was not run with them at full size.
+
+**Why the survivors fall behind was not traced,** and no build without even flushes ran beside these. The machine had four cores idle. One lead is the buffer: a survivor must take 300 MB/s, and at 250 it already holds up to 530 MB of the 600 at which senders must ask.
+
+## What stands in the way
+
+The kernel is 3.8 of the 12.7 cores, and Zstandard about 1.3. Each pass over cold rows runs at 4 to 6 GB/s, and there are five. No remaining step of Firth's own would give over 2% by itself.
