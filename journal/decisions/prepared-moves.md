@@ -33,7 +33,7 @@ In the simulation, with the common beat in both builds, and three seeds of about
 
 Medians hardly changed, nor did robots' p99.
 
-On real processes, nodes were drained and restarted, so that the planner moved buckets back. Each move had 2 to 14 buckets. Four nodes, the store and the clients shared three cores of a busy machine, with the quick compiler only and without the store's slow puts. The builds took turns. Every row was checked, and every promise held. Bench would not count the loaded runs or two calm ones of the new build, as their nodes waited for cores.
+On real processes, nodes were drained and restarted, so that the planner moved buckets back. Each move had 2 to 14 buckets. Four nodes, the store and the clients shared three cores of a busy machine, with the quick compiler only and without the store's slow puts. The builds took turns. Every row was checked, and every promise held. Bench would not count the loaded runs, two calm ones of the new build or one of the old, as their nodes waited for cores.
 
 | Each run's | Mean stop, s | Longest stop, s | Gateways' p99, s |
 |---|---|---|---|
