@@ -88,6 +88,27 @@ final class PreparedMoveStoriesTest {
     story.end();
   }
 
+  @Stories
+  void norDoesItAnswerARepeatOfWhatItHasLoggedMeanwhile(long seed) {
+    begin(seed);
+    story.faults.hold(PreparedMoveStoriesTest::raisesMark, FOREVER);
+    order();
+    story.until(this::isAdopted);
+    List<Write> whole = WholeWrite.send(streams, Stream.atHome("repeated", 0));
+    story.until(whole.get(bucket)::durable);
+    story.world.run(1_000);
+
+    List<Answer> answers = new ArrayList<>();
+    WholeWrite.repeat(streams, whole, answers::add);
+    story.world.run(2_000);
+
+    assertThat(answers).isEmpty();
+    story.faults.heal();
+    story.until(() -> !answers.isEmpty());
+    assertThat(answers).singleElement().isInstanceOf(Answer.Ack.class);
+    story.end();
+  }
+
   /** Its own rows have taken the head past the record's start by then. */
   @Stories
   void aLateReadOfTheHeadShowsNoDamage(long seed) {
@@ -95,10 +116,12 @@ final class PreparedMoveStoriesTest {
     story.faults.hold(at(from, Step.CLAIM), 1_000);
     order();
     story.world.run(900);
-    story.faults.hold(at(to, Step.READ_HEAD), FOREVER);
+    // A node would give way if it alone could not read the head.
+    story.faults.hold(request -> Step.of(request) == Step.READ_HEAD, FOREVER);
     story.until(this::isAdopted);
+    long start = story.head().table().progress().offsets().get(bucket);
     Write write = story.send(story.stream(bucket).via(to.name()));
-    story.until(write::visible);
+    story.until(() -> story.head().table().progress().offsets().get(bucket) > start);
     assertThat(story.owner(bucket)).isSameAs(to);
 
     story.faults.heal();

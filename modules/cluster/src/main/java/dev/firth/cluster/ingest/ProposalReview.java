@@ -85,7 +85,7 @@ final class ProposalReview {
       return Promise.Finding.USED;
     }
     boolean current = table.takes(write.basis());
-    if (known && !seen.isEmpty() && !seen.stream().allMatch(this::isDurable)) {
+    if (known && !seen.isEmpty() && !seen.stream().allMatch(this::isDurableAndChecked)) {
       known = isOver(table.durability(write.id()));
     }
     return known
@@ -94,8 +94,9 @@ final class ProposalReview {
   }
 
   /** A repeat must not wait for the backlog that has been logged since its first try. */
-  private boolean isDurable(Promise.Seen seen) {
-    return table.bucket(seen.bucket()) instanceof OwnedBucket bucket && bucket.isDurable(seen);
+  private boolean isDurableAndChecked(Promise.Seen seen) {
+    return table.bucket(seen.bucket()) instanceof OwnedBucket bucket
+        && bucket.isDurableAndChecked(seen);
   }
 
   private boolean isUsed(Proposal.Write write) {

@@ -4,7 +4,9 @@ import dev.firth.sim.check.Write;
 import dev.firth.wire.Answer;
 import dev.firth.wire.ErrorCode;
 import dev.firth.wire.Place;
+import dev.firth.wire.Share;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A write of several keys: some rows on each of some streams, sent as one. */
@@ -35,6 +37,14 @@ public final class WholeWrite {
     Message message = begin(streams, id);
     post(message);
     return message.shares();
+  }
+
+  /** Sends a write of these streams once more, though it may not have been answered yet. */
+  public static void repeat(List<Stream> streams, List<Write> shares, Consumer<Answer> then) {
+    Stream first = streams.getFirst();
+    Message message = new Message(streams, shares, first.schema());
+    Share share = message.asOneShare(first.bucket(), true, Place.ALONE);
+    first.sendOnce(first.node, message, share, Place.NO_TICKET, then);
   }
 
   /** Posts two writes under one ID at once, on streams of different buckets. One must win. */
