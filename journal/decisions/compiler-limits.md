@@ -1,5 +1,7 @@
 # The compiler's limits, and what else a profile offers
 
+Nodes have since been given [the JVM's own trap limits](even-flushes.md#trap-limits).
+
 ## The problem
 
 `fleet` takes about 114 MB/s for each node core, and the goal is 1.3 times that. The flags in `bin/jvm.options` were chosen for cold, small nodes and for first takeovers. On a warm node, the JVM's own limits on inlining and traps had saved 8 to 11%, not counting the compiler. Is there a setting that wins on both?
