@@ -42,17 +42,7 @@ public final class TableErasures {
   private final Commits commits;
   private final Thinner thinner;
 
-  private record Loaded(Head head, Head.Table table, Definition definition, Metadata history) {
-    /** The oldest true version of the main branch that has at least this number. */
-    Optional<Snap> firstFrom(long sequence) {
-      Set<Long> main = history.lineage();
-      return history.snapshots().stream()
-          .filter(snap -> snap.sequence() >= sequence && main.contains(snap.id()))
-          .filter(snap -> !snap.synthetic() && snap.expiredMs().isEmpty())
-          .findFirst()
-          .or(history::current);
-    }
-  }
+  private record Loaded(Head head, Head.Table table, Definition definition, Metadata history) {}
 
   public TableErasures(Context context, Commits commits, Thinner thinner) {
     this.context = context;
@@ -90,7 +80,7 @@ public final class TableErasures {
                         () ->
                             new HistoryCut(
                                     found.history,
-                                    found.firstFrom(sequence).map(Snap::id).orElse(null))
+                                    found.history.firstFrom(sequence).map(Snap::id).orElse(null))
                                 .losses()));
   }
 
@@ -105,11 +95,12 @@ public final class TableErasures {
     SurvivorSurvey survey = new SurvivorSurvey(context.loop(), context.storage());
     return load(table)
         .thenCompose(
-            found -> survivors(survey, found, found.firstFrom(sequence).orElse(null), copier))
+            found ->
+                survivors(survey, found, found.history.firstFrom(sequence).orElse(null), copier))
         .thenCompose(_ -> load(table))
         .thenCompose(
             found -> {
-              Snap first = found.firstFrom(sequence).orElse(null);
+              Snap first = found.history.firstFrom(sequence).orElse(null);
               Long firstId = first == null ? null : first.id();
               return survivors(survey, found, first, copier)
                   .thenCompose(

@@ -1,6 +1,7 @@
 package dev.firth.tables.history;
 
 import dev.firth.runtime.Futures;
+import dev.firth.tables.ErasureMark;
 import dev.firth.tables.Head;
 import dev.firth.tables.commit.Change;
 import dev.firth.tables.commit.Commits;
@@ -15,6 +16,7 @@ import dev.firth.tables.rules.Expiry;
 import dev.firth.tables.rules.Gap;
 import dev.firth.tables.rules.OutsideCommit;
 import dev.firth.wire.TableName;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotSummary;
 
@@ -34,6 +37,9 @@ public final class Thinner {
 
   /** Beside its own files, a join copies the few manifests that its compactions wrote. */
   private static final long JOIN_FILES = 8L * Manifest.FULL_FILES;
+
+  /** Ample time for an erasure's root. One that is blocked must not suspend the age limit. */
+  private static final long AWAITED_MS = 3_600_000;
 
   private final Context context;
   private final Commits commits;
@@ -106,7 +112,7 @@ public final class Thinner {
         context.heads().checkpoint(name, table, context.heads().forReaders()),
         (definition, checkpoint) -> {
           Metadata history = checkpoint.append(table.history().tail());
-          return gaps(history, definition, nowMs)
+          return gaps(history, definition, table.erasures().values(), nowMs)
               .thenCompose(gaps -> closeFirst(head, definition, history, gaps, tried));
         });
   }
@@ -129,8 +135,23 @@ public final class Thinner {
     return Futures.done();
   }
 
+  /**
+   * The versions with which the history is to begin after erasures. Each needs seconds to get its
+   * root, and beside streams the oldest of the recent versions would be thinned sooner, every time.
+   */
+  private static Set<Long> awaitedBy(
+      Collection<ErasureMark> erasures, Metadata history, long nowMs) {
+    return erasures.stream()
+        .flatMap(mark -> Stream.ofNullable(mark.sealed()))
+        .flatMap(seal -> history.firstFrom(seal).stream())
+        .filter(snap -> nowMs - history.lastCurrentMs().applyAsLong(snap) < AWAITED_MS)
+        .map(Snap::id)
+        .collect(Collectors.toSet());
+  }
+
   /** The leases are read after the history, so they have every version that is old in it. */
-  private CompletableFuture<List<Gap>> gaps(Metadata history, Definition table, long nowMs) {
+  private CompletableFuture<List<Gap>> gaps(
+      Metadata history, Definition table, Collection<ErasureMark> erasures, long nowMs) {
     Map<String, String> properties = table.properties();
     int recent = Expiry.recent(properties);
     record Plan(Expiry.Kept kept, List<Gap> gaps) {}
@@ -138,7 +159,9 @@ public final class Thinner {
         .loop()
         .compute(
             () -> {
-              Expiry.Kept kept = Expiry.kept(history, properties, nowMs);
+              Expiry.Kept kept =
+                  Expiry.kept(history, properties, nowMs)
+                      .withLasting(awaitedBy(erasures, history, nowMs));
               return new Plan(kept, Gap.find(history, kept, recent));
             })
         .thenCompose(

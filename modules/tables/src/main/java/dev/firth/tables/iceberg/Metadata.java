@@ -207,6 +207,16 @@ public record Metadata(
     return lineage;
   }
 
+  /** The oldest true version of the main branch that has at least this number, or the current. */
+  public Optional<Snap> firstFrom(long sequence) {
+    Set<Long> main = lineage();
+    return snapshots().stream()
+        .filter(snap -> snap.sequence() >= sequence && main.contains(snap.id()))
+        .filter(snap -> !snap.synthetic() && snap.expiredMs().isEmpty())
+        .findFirst()
+        .or(this::current);
+  }
+
   /** Tells when a snapshot was last the current one or, if it never was, when it was made. */
   public ToLongFunction<Snap> lastCurrentMs() {
     Map<Long, Long> until = new HashMap<>();
