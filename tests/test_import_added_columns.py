@@ -1,6 +1,7 @@
 """Files give a table with `firth.unknown-fields=add` the columns that it lacks."""
 
 import datetime as dt
+import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -199,3 +200,22 @@ def test_a_key_beyond_the_sample_gets_its_column_though_the_job_plans_only_once(
 
     assert types(cluster, table, "late", "pose.y") == ["double"] * 2
     assert cluster.read(table, 2402).num_rows == 2402
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it searches only up to 4 GiB")
+def test_so_does_one_in_a_planned_job_of_any_size(
+    cluster: DevCluster, table: str, tmp_path: Path
+) -> None:
+    row = f'{{"n": 1, "pad": "{"x" * 1000}"}}\n'
+    (tmp_path / "a.json").write_text(row * 1200 + '{"n": 9, "late": 0.5}\n')
+    (large := tmp_path / "b.json").write_text(row.replace("1", "2") * 3000)
+    os.truncate(large, 4 << 30)  # The hole takes no space, and no worker gets as far.
+    plan = "import", "plan", table, str(tmp_path), "--parts=2", "--no-split", ADD
+    if (planned := cluster.firth(*plan, check=False)).returncode:
+        pytest.fail(planned.stderr)
+    job = planned.stdout.strip()
+
+    worked = cluster.firth("import", "work", job, "--part=0", check=False)
+
+    cluster.firth("import", "abort", job)
+    assert worked.returncode == 0, worked.stderr

@@ -20,7 +20,7 @@ A JSON key beyond the sample makes `firth import` plan again. With `plan` and `w
 
 **Cost.** The JSON is read twice. So that one machine does not read terabytes ahead of hundreds, this stops at 4 GiB of inputs, and larger jobs are still refused at such a key. A `--schema` spares the search.
 
-**Test:** `test_a_key_beyond_the_sample_gets_its_column_though_the_job_plans_only_once`.
+**Test:** `test_a_key_beyond_the_sample_gets_its_column_though_the_job_plans_only_once`. `test_so_does_one_in_a_planned_job_of_any_size` is expected to fail. It gets past 4 GiB with a sparse file, since hard links count as one input.
 
 ## A pipe of CSV
 
