@@ -18,7 +18,7 @@ A node of 0.6.0 has none of these guards, so this waits for level 8.
 | Expire together, with copies that lack the rows of all | It would cover engines' files too, but one erasure that is blocked or keeps being joined by others would hold up the rest. Not built. |
 | **Let each copy the copies of the one before** | Chosen. Erasures that follow each other do that already. |
 
-**What is left.** If both erasures rewrite a file that an engine wrote, as after Spark's copy-on-write, the second still gives the copies up. `ReplayTest.erasuresThatOverlapAndBothRewriteAnEnginesFileKeepItsLoggedRows` is expected to fail.
+**What is left.** If both erasures rewrite a file that an engine wrote, as after Spark's copy-on-write, and [the second began before the first had done so](erasure-took-its-own-rewrite-for-anothers.md), the second still gives the copies up. `ReplayTest.erasuresThatOverlapAndBothRewriteAnEnginesFileKeepItsLoggedRows` is expected to fail.
 
 An import that is planned just as an erasure ends can still lose a list of inputs that it shares with a closed import. Lists are named by their contents, and the store has no conditional delete, so a look before the deletion can always come too early. It fails aloud. A fix would have the import look for the erasure's marker after storing its plan, and then store the list under a name of its own. That changes the format of plans, and I did not build it.
 

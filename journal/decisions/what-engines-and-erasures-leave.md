@@ -19,6 +19,6 @@ We went through the open bugs of this kind once more. This says for each whether
 |---|---|
 | An erasure starves beside an engine whose every commit takes over 8 s to read | It must erase what engines add until it has a clean version, so it can end only if the engine stops for that long. A commit cannot be held much longer without failing, and a refusal ends a Spark sink after four retries. We chose a waiting erasure, which says so, over a dead sink. |
 | An erasure waits for a log segment that it shares with a table that cannot commit | The segment would have to be written again without the erased table's rows, but segments are never replaced. It ends once that table is repaired or dropped. |
-| A second erasure takes followers' offsets if an engine's file had been rewritten before the first | The first must delete that file, and with it the proof that no row was updated to match the second. It would have to keep copies of engines' files too. The follower gets an error. |
+| A second erasure takes followers' offsets if an engine's file had been rewritten before the first | The first must delete that file, and with it the proof that no row was updated to match the second. It would have to keep copies of engines' files too. The follower gets an error. Erasures that only overlap [no longer count as this case](../bugs/erasure-took-its-own-rewrite-for-anothers.md), unless they rewrite at the same time. |
 | An engine's search for orphans that is given a list of files deletes an old open import's | Firth hears nothing of that search. The files would have to lie outside the table's folder, which changes the format and the workers' rights. The commit is refused, so no row is lost. |
 | An expiry that also removes schemas or specs fails a running query | The spared parent would need a newer schema and a copy of its list. [To keep its schema](../bugs/expiry-fails-readers.md) was built, and failed Iceberg's own tests of catalogs. |

@@ -13,6 +13,7 @@ import dev.firth.erasure.Erasure.Stage;
 import dev.firth.runtime.Batched;
 import dev.firth.runtime.Futures;
 import dev.firth.runtime.Gate;
+import dev.firth.store.DamagedException;
 import dev.firth.store.StoreClock;
 import dev.firth.tables.ErasureMark;
 import dev.firth.tables.TableFiles;
@@ -257,9 +258,12 @@ final class ErasureRun {
     }
     FollowerCopies copies =
         new FollowerCopies(tools, version.table(), () -> rows(erasure, version));
-    return tools
-        .history()
-        .expireBefore(table, clean.sequence(), id, erasure.force(), copies)
+    return othersAfter(version)
+        .thenCompose(
+            after ->
+                tools
+                    .history()
+                    .expireBefore(table, clean.sequence(), id, erasure.force(), after, copies))
         .whenComplete(
             (_, error) -> {
               if (error != null) {
@@ -268,6 +272,27 @@ final class ErasureRun {
             })
         .thenCompose(this::expiredNow)
         .thenCompose(expired -> advance(stage.deleting(expired), "No version has the rows"));
+  }
+
+  /**
+   * The version after which the other erasures that have yet to expire the history began to rewrite
+   * files. One that has no cut yet, or is opened later, begins after the given version.
+   */
+  private CompletableFuture<Long> othersAfter(Version version) {
+    return Futures.map(
+            version.erasures().keySet().stream().filter(other -> !other.equals(id)).toList(),
+            other ->
+                records
+                    .readMarked(other)
+                    .thenApply(Erasure::stage)
+                    .thenApply(
+                        at ->
+                            at.expired() == null && at.cut() instanceof Erasure.Cut cut
+                                ? cut.sequence()
+                                : version.sequence())
+                    .exceptionallyCompose(
+                        Futures.catching(DamagedException.class, _ -> completedFuture(0L))))
+        .thenApply(cuts -> cuts.stream().reduce(version.sequence(), Math::min));
   }
 
   private CompletableFuture<Erasure.Expired> expiredNow(long counter) {

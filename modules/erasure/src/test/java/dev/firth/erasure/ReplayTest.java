@@ -798,6 +798,48 @@ class ReplayTest {
     assertThat(follower(16 << 20).earliest(0)).isGreaterThan(4);
   }
 
+  /** A leftover file keeps the first open beside the second, and a third follows both. */
+  @ParameterizedTest
+  @ValueSource(strings = {"expiring", "deleting"})
+  void anErasureThatBeginsAfterAnothersRewritingKeepsTheLoggedRows(String state)
+      throws IOException {
+    allowCopiesBesideErasures();
+    Engine engine = rewriteSixRows(row -> row);
+    engine.upload(
+        "leftover", engine.rows().stream().filter(row -> row.getField("n").equals(4)).toList());
+    ErasureTest.call(node, "PUT", "first", "{'where': ['n=4']}");
+    ErasureTest.awaitState(node, "first", state);
+    node.loop.advance(60_000);
+    ErasureTest.call(node, "PUT", "second", "{'where': ['n=1']}");
+    ErasureTest.awaitState(node, "second", "deleting");
+    ErasureTest.call(node, "PUT", "first", "{'force': true}");
+    ErasureTest.awaitState(node, "first", "erased");
+    ErasureTest.awaitState(node, "second", "erased");
+    erased.set(4);
+    erased.set(1);
+
+    erase(1);
+
+    assertGivesAllButTheErased(follower(16 << 20));
+    assertThat(copiesForFollowers()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60_000})
+  void aRowThatWasUpdatedToMatchIsNotKeptByAnErasureThatBeganFirst(long laterMs)
+      throws IOException {
+    allowCopiesBesideErasures();
+    rewriteSixRows(row -> row.getField("n").equals(4) ? row.copy("robot", 9) : row);
+    ErasureTest.call(node, "PUT", "first", "{'where': ['n=1']}");
+    node.loop.advance(laterMs);
+
+    erase(9);
+    ErasureTest.awaitState(node, "first", "erased");
+
+    assertThat(follower(16 << 20).earliest(0)).isGreaterThan(4);
+    assertThat(copiesForFollowers()).isZero();
+  }
+
   @Test
   @ExpectedToFail(
       value = "A second erasure gives up the copies if the first has expired an engine's file",

@@ -88,11 +88,18 @@ public final class TableErasures {
    * Expires all versions before an erasure's seal, whatever their age, and stops the rewrites under
    * way. Answers with the counter of a head that has done so. Fails with a conflict if the history
    * has changed.
+   *
+   * @param othersAfter see {@link SurvivorSurvey#SurvivorSurvey}
    */
   public CompletableFuture<Long> expireBefore(
-      TableRef table, long sequence, String id, boolean force, RemovedFiles.Copier copier) {
+      TableRef table,
+      long sequence,
+      String id,
+      boolean force,
+      long othersAfter,
+      RemovedFiles.Copier copier) {
     // The survey may take long. The root is made from a later head, which leaves it little to add.
-    SurvivorSurvey survey = new SurvivorSurvey(context.loop(), context.storage());
+    SurvivorSurvey survey = new SurvivorSurvey(context.loop(), context.storage(), othersAfter);
     return load(table)
         .thenCompose(
             found ->

@@ -49,6 +49,7 @@ public final class SurvivorSurvey {
   private static final int MAX_COPIES = 256;
 
   private final Loop loop;
+  private final long othersAfter;
   private final Storage storage;
   private final Listings listings;
   private final Footers footers;
@@ -77,9 +78,13 @@ public final class SurvivorSurvey {
   /** The last version whose removals have been looked at. */
   private long surveyed = -1;
 
-  public SurvivorSurvey(Loop loop, Storage storage) {
+  /**
+   * @param othersAfter no version up to this one is by another erasure that has yet to make copies
+   */
+  public SurvivorSurvey(Loop loop, Storage storage, long othersAfter) {
     FileReads reads = new FileReads(loop, storage);
     this.loop = loop;
+    this.othersAfter = othersAfter;
     this.storage = storage;
     this.listings = new Listings(loop, reads, MEMORY_BYTES);
     this.footers = new Footers(loop, reads, MEMORY_BYTES);
@@ -330,7 +335,7 @@ public final class SurvivorSurvey {
    * rows that one must leave out, and they go with this expiry.
    */
   private CompletableFuture<Void> noteOthersTraces(StreamTable table, Change change) {
-    return alone || !change.erases
+    return alone || !change.erases || change.snap.sequence() <= othersAfter
         ? Futures.done()
         : removedOfEngines(table, change.snap)
             .thenAccept(files -> losesEnginesRows |= !files.isEmpty());
