@@ -66,6 +66,21 @@ class LogTest {
     assertThat(segments()).allMatch(segment -> segment.size() < 11 << 20);
   }
 
+  @Test
+  void aWaitBehindOneSlowPutIsNotTheNodesOwnEvenAfterThatHasLanded() {
+    store.hold(key(0));
+    segmentsIn2400Ms(10);
+    assertThat(log.ownDelayMs()).isZero();
+
+    store.release();
+    store.hold(key(24));
+    loop.advance(100);
+
+    assertThat(log.position()).isEqualTo(24);
+    assertThat(log.delayMs()).isGreaterThan(900);
+    assertThat(log.ownDelayMs()).isBetween(1L, 100L);
+  }
+
   private List<Listed> segments() {
     return loop.await(store.behind().list(Segment.prefix("writer"), ""));
   }
