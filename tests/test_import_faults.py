@@ -82,6 +82,9 @@ def meddled(
             status, answer = meddler(
                 step.split("/")[-1], lambda: cluster.request(self.command, self.path, body)
             )
+            if isinstance(answer, dict) and "nodes" in answer:
+                # A command that knew the nodes could pass the relay by.
+                answer["nodes"] = []
             with contextlib.suppress(ConnectionError):
                 self.send_response_only(status)
                 self.send_header("Connection", "close")
