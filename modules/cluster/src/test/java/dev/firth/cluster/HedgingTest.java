@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HedgingTest {
+  private static final byte[] SEGMENT = new byte[8 << 20];
+
   private final ManualLoop loop = new ManualLoop(1);
   private final HoldingStore store = new HoldingStore(loop);
   private final Storage storage = new Storage(loop, store);
@@ -25,6 +27,22 @@ class HedgingTest {
 
     assertThat(put).isCompleted();
     assertThat(store.requests()).isEqualTo(2);
+  }
+
+  @Test
+  void aStragglerGetsItsCopyThoughLatePutsHaveSpentTheBudgetAndOthersOvertakeIt() {
+    store.hold("late");
+    IntStream.range(0, 3).forEach(i -> assertThat(storage.put("late" + i, SEGMENT)).isNotDone());
+    loop.advance(1_400);
+    assertThat(store.requests()).as("each late put has had a copy").isEqualTo(6);
+    store.hold("slow");
+    CompletableFuture<Void> put = storage.put("slow", SEGMENT);
+    store.hold("nothing");
+    loop.await(storage.put("quick", new byte[1]));
+
+    loop.advance(3_000);
+
+    assertThat(put).isCompleted();
   }
 
   @Test
