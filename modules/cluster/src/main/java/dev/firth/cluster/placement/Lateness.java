@@ -19,9 +19,9 @@ import java.util.TreeMap;
  *
  * <p>A node is <i>late</i> if its work keeps waiting while that of most of its cell does not. It is
  * given no buckets for a while, and no rest holds up its relief. It is also <i>slow</i> if it takes
- * clearly less than it, or another of its cell, has lately taken in time. Its own moves would be
- * slow too, so it gives way to its heirs, provided that the others have room. So the busiest node
- * does not give way, and nor does any when all are behind.
+ * clearly less than it, or a typical node of its cell, has lately taken in time. Its own moves
+ * would be slow too, so it gives way to its heirs, provided that the others have room. So the
+ * busiest node does not give way, and nor does any when all are behind.
  *
  * <p>journal/decisions/relief-by-lateness.md has the measurements.
  */
@@ -115,11 +115,12 @@ final class Lateness {
 
     /**
      * A node that takes as much as ever may well be taking all that it is offered. It is compared
-     * with the best of its cell only if its waits are long.
+     * with a typical node of its cell only if its waits are long. A hot bucket's heir takes little
+     * at first, and would only leave a larger backlog to the next.
      */
-    boolean isSlow(double provenInCell) {
-      double possible = waitMs > 2 * USUAL_MS ? provenInCell : provenLoad;
-      return spellLoad < SLOW * possible && usualLoad < possible;
+    boolean isSlow(double typicalLoad) {
+      double possible = Math.max(provenLoad, waitMs > 2 * USUAL_MS ? typicalLoad : 0);
+      return !pace.catchingUp() && spellLoad < SLOW * possible && usualLoad < possible;
     }
 
     /** A node that was behind and has fallen silent is judged by others' calls alone. */
@@ -216,11 +217,11 @@ final class Lateness {
       node.lateSinceMs = nowMs - node.lateMs > RECOVERY_MS ? nowMs : node.lateSinceMs;
       node.lateMs = nowMs;
     }
-    double proven = cell.stream().mapToDouble(node -> node.provenLoad).max().orElse(0);
+    double[] proven = onTime.stream().mapToDouble(node -> node.provenLoad).sorted().toArray();
     double busy = onTime.stream().mapToDouble(node -> node.usualBusy).average().orElse(1);
     if (busy * working.size() < Usage.SHORT_OF_ROOM * onTime.size()) {
       late.stream()
-          .filter(node -> node.isSlow(proven))
+          .filter(node -> node.isSlow(proven[proven.length / 2]))
           .filter(node -> node.lateForMs() >= PATIENCE_MS * othersDismissed(node, cell))
           .max(comparingLong(node -> node.waitMs))
           .ifPresent(node -> slow.add(node.pace.from()));

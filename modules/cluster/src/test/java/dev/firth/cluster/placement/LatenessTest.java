@@ -29,6 +29,7 @@ class LatenessTest {
   private final long[][] callsMs = new long[NODES][NODES];
   private final boolean[] silent = new boolean[NODES];
   private final boolean[] onProbation = new boolean[NODES];
+  private final boolean[] catchingUp = new boolean[NODES];
   private double busy = 0.4;
   private long nowMs;
 
@@ -85,12 +86,35 @@ class LatenessTest {
 
   @Test
   void aNodeThatIsALittleBehindMayStayWhileItTakesAsMuchAsEver() {
-    loads[1] = 3 * LOAD;
+    Arrays.fill(loads, 1, NODES, 3 * LOAD);
     slowWithin(20_000);
     waitsMs[0] = 1_200;
     assertThat(slowWithin(20_000)).isEmpty();
 
     waitsMs[0] = LONG_MS;
+    assertThat(slowWithin(1_000)).containsExactly("n0");
+  }
+
+  @Test
+  void aNodeIsNotSlowForTakingLessThanTheHotBucketsOwnerDid() {
+    loads[1] = 3 * LOAD;
+    slowWithin(20_000);
+    silent[1] = true;
+    loads[0] = 2 * LOAD;
+    waitsMs[0] = LONG_MS;
+
+    assertThat(slowWithin(20_000)).isEmpty();
+    assertThat(lateness.isLate("n0")).isTrue();
+  }
+
+  @Test
+  void aHotBucketsHeirGivesWayOnlyOnceItHasHadTimeToCatchUp() {
+    slowDown(0);
+    catchingUp[0] = true;
+    assertThat(slowWithin(6_000)).isEmpty();
+    assertThat(lateness.isLate("n0")).isTrue();
+
+    catchingUp[0] = false;
     assertThat(slowWithin(1_000)).containsExactly("n0");
   }
 
@@ -196,6 +220,7 @@ class LatenessTest {
         .forEach(other -> calls.put(urls.get(other), callsMs[node][other]));
     Usage usage = new Usage(loads[node], busy);
     Member from = Model.member(urls.get(node));
-    lateness.add(new Pace(from, usage, waitsMs[node], calls, onProbation[node]), nowMs);
+    lateness.add(
+        new Pace(from, usage, waitsMs[node], calls, onProbation[node], catchingUp[node]), nowMs);
   }
 }
