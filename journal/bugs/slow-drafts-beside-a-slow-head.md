@@ -19,3 +19,7 @@ The two parts of the fix were not measured apart. **The margin is still thin:** 
 **Cost.** More drafts while keys are slow, within the same budget of hedges.
 
 **Test.** `CostsTest.writesGetRoundSlowKeysThatLieOnEveryProcessOfTheStore`, unchanged, which failed without the fix.
+
+## Sooner still
+
+Later changes redrew the scenario twice more, and each time a row took just over 10 s. Where parts of the store are known to be slow, a commit is now drafted again after 0.25 s, which no sound put takes, and not after 0.45 s. In seeds 0 to 23 of `slow-keys-hidden` the slowest row went from 8.4 s on average and **10.4 and 10.7 s** at worst, to 8.2 s and 9.2 s.

@@ -48,10 +48,10 @@ final class DraftUpload<D> {
     long bytes = objects.values().stream().mapToLong(file -> file.length).sum();
     long startMs = loop.nowMs();
     boolean first = drafts++ == 0;
-    // Each put's own hedge, to the same key, gets its trip first, unless it is keys that are slow.
-    long hedgeMs = storage.hasSlowParts() ? 0 : Timing.TRIP_MS;
-    Loop.Timer overdue =
-        loop.schedule(Hedges.slowAfterMs(bytes) + hedgeMs, () -> maybeRedraft(bytes));
+    // Each put's own hedge, to the same key, gets its trip first. Where it is keys that are slow,
+    // that cannot help, and a put that has taken longer than any sound one has met such a key.
+    long waitMs = Hedges.slowAfterMs(bytes) + (storage.hasSlowParts() ? -1 : 1) * Timing.TRIP_MS;
+    Loop.Timer overdue = loop.schedule(waitMs, () -> maybeRedraft(bytes));
     return storage
         .putAll(objects)
         .whenComplete((_, _) -> overdue.cancel())
