@@ -29,7 +29,6 @@ class LatenessTest {
   private final long[][] callsMs = new long[NODES][NODES];
   private final boolean[] silent = new boolean[NODES];
   private final boolean[] onProbation = new boolean[NODES];
-  private final boolean[] catchingUp = new boolean[NODES];
   private double busy = 0.4;
   private long nowMs;
 
@@ -108,14 +107,14 @@ class LatenessTest {
   }
 
   @Test
-  void aHotBucketsHeirGivesWayOnlyOnceItHasHadTimeToCatchUp() {
+  void noNodeGivesWayWhileItsCellCatchesUpWithAFailure() {
+    silent[1] = true;
+    slowWithin(3_000);
     slowDown(0);
-    catchingUp[0] = true;
-    assertThat(slowWithin(6_000)).isEmpty();
+    assertThat(slowWithin(11_000)).isEmpty();
     assertThat(lateness.isLate("n0")).isTrue();
 
-    catchingUp[0] = false;
-    assertThat(slowWithin(1_000)).containsExactly("n0");
+    assertThat(slowWithin(2_000)).containsExactly("n0");
   }
 
   @Test
@@ -126,8 +125,8 @@ class LatenessTest {
     slowWithin(5_000);
 
     slowDown(1);
-    assertThat(slowWithin(4_000)).isEmpty();
-    assertThat(slowWithin(2_000)).containsExactly("n1");
+    assertThat(slowWithin(9_000)).isEmpty();
+    assertThat(slowWithin(3_000)).containsExactly("n1");
   }
 
   @Test
@@ -220,7 +219,6 @@ class LatenessTest {
         .forEach(other -> calls.put(urls.get(other), callsMs[node][other]));
     Usage usage = new Usage(loads[node], busy);
     Member from = Model.member(urls.get(node));
-    lateness.add(
-        new Pace(from, usage, waitsMs[node], calls, onProbation[node], catchingUp[node]), nowMs);
+    lateness.add(new Pace(from, usage, waitsMs[node], calls, onProbation[node]), nowMs);
   }
 }

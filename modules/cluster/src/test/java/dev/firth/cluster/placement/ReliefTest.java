@@ -51,15 +51,16 @@ class ReliefTest {
   }
 
   @Test
-  void norDoesOthersRestHoldALateNodeUp() {
+  void itDoesNotWaitWhileOthersRestAfterTheirMoves() {
     reportFor(20_000);
     seen.ordered(List.of(new Packing.Move(new BucketLoad.Key(TABLE, 60), "n7", "n6")), nowMs);
+    reportFor(6_000);
 
-    assertRestsUnlessLate();
+    assertThat(moves()).isNotEmpty();
   }
 
   @Test
-  void norItsOwnAfterItHasBeenDealtBuckets() {
+  void itRestsAfterATakeoverTooUnlessItIsLate() {
     reportFor(20_000);
     Report.Part part = new Report.Part(TABLE, 61, 1, true, List.of(0), List.of(BUCKET_LOAD));
     Member former = Model.member("gone");
@@ -105,7 +106,7 @@ class ReliefTest {
         Usage usage = new Usage(BUCKETS[n] * BUCKET_LOAD, BUSY[n]);
         boolean full = BUSY[n] > Usage.FULL;
         seen.add(new Report(members.get(n), "", usage, full, false, 0, List.of(part), null), nowMs);
-        lateness.add(new Pace(members.get(n), usage, waitsMs[n], Map.of(), false, false), nowMs);
+        lateness.add(new Pace(members.get(n), usage, waitsMs[n], Map.of(), false), nowMs);
       }
       for (long i = 0; i < Observations.REPORT_MS / Pace.SAMPLE_MS; i++) {
         var _ = lateness.judge(plan, nowMs + i);
