@@ -5,7 +5,6 @@ import static java.util.Comparator.comparingLong;
 import dev.firth.cluster.Member;
 import dev.firth.cluster.Usage;
 import dev.firth.runtime.Timing;
-import dev.firth.wire.Timeouts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,9 +20,8 @@ import java.util.TreeMap;
  * <p>A node is <i>late</i> if its work keeps waiting while that of most of its cell does not. It is
  * given no buckets for a while, and no rest holds up its relief. It is also <i>slow</i> if it takes
  * clearly less than it, or a typical node of its cell, has lately taken in time. Its own moves
- * would be slow too, so it gives way to its heirs, provided that the others have room and are not
- * catching up with another loss. So the busiest node does not give way, and nor does any when all
- * are behind.
+ * would be slow too, so it gives way to its heirs, provided that the others have room. So the
+ * busiest node does not give way, and nor does any when all are behind.
  *
  * <p>journal/decisions/relief-by-lateness.md has the measurements.
  */
@@ -42,7 +40,7 @@ final class Lateness {
 
   /**
    * A node that is late but not slow may only be taking a backlog, which a move would add to. It is
-   * left alone for so long.
+   * left alone for so long. So is a slow one, for each other of its cell that has lately given way.
    */
   private static final long PATIENCE_MS = 4_000;
 
@@ -117,11 +115,12 @@ final class Lateness {
 
     /**
      * A node that takes as much as ever may well be taking all that it is offered. It is compared
-     * with a typical node of its cell only if its waits are long.
+     * with a typical node of its cell only if its waits are long. A hot bucket's heir takes little
+     * at first, and would only leave a larger backlog to the next.
      */
     boolean isSlow(double typicalLoad) {
       double possible = Math.max(provenLoad, waitMs > 2 * USUAL_MS ? typicalLoad : 0);
-      return spellLoad < SLOW * possible && usualLoad < possible;
+      return !pace.catchingUp() && spellLoad < SLOW * possible && usualLoad < possible;
     }
 
     /** A node that was behind and has fallen silent is judged by others' calls alone. */
@@ -132,10 +131,7 @@ final class Lateness {
 
   private final long leastLoad;
   private final Map<String, Node> nodes = new TreeMap<>();
-
-  /** When each node that has lately given way, or fallen silent amid its work, did so. */
-  private final Map<String, Long> lostMs = new HashMap<>();
-
+  private final Map<String, Long> dismissedMs = new HashMap<>();
   private long judgedMs = NEVER;
 
   /** A node with less than the load given has too little work to show that it is on time. */
@@ -169,20 +165,14 @@ final class Lateness {
   /** Judges all nodes, once for each sample. Gives those that should give way, one for a cell. */
   List<Member> judge(Plan plan, long nowMs) {
     nodes.values().removeIf(node -> nowMs - node.heardMs > Timing.MEMORY_MS);
-    nodes.forEach(
-        (url, node) -> {
-          if (hasWork(node) && nowMs - node.heardMs > Observations.REPORT_MS + 2 * Pace.SAMPLE_MS) {
-            lostMs.merge(url, node.heardMs, Math::max);
-          }
-        });
-    lostMs.values().removeIf(atMs -> nowMs - atMs > Timeouts.HANDOFF_MS);
+    dismissedMs.values().removeIf(atMs -> nowMs - atMs > Timing.MEMORY_MS);
     judgedMs = nowMs;
     measure(nowMs);
     List<Member> slow = new ArrayList<>();
     for (Plan.Cell cell : plan.cells()) {
       judge(cell.nodes().stream().map(nodes::get).filter(Objects::nonNull).toList(), nowMs, slow);
     }
-    slow.forEach(member -> lostMs.put(member.url(), nowMs));
+    slow.forEach(member -> dismissedMs.put(member.url(), nowMs));
     return slow;
   }
 
@@ -232,16 +222,16 @@ final class Lateness {
     if (busy * working.size() < Usage.SHORT_OF_ROOM * onTime.size()) {
       late.stream()
           .filter(node -> node.isSlow(proven[proven.length / 2]))
-          .filter(node -> !hasLostAnother(node, cell))
+          .filter(node -> node.lateForMs() >= PATIENCE_MS * othersDismissed(node, cell))
           .max(comparingLong(node -> node.waitMs))
           .ifPresent(node -> slow.add(node.pace.from()));
     }
   }
 
-  /** Heirs are late with a backlog and take little at first. A further loss would add to it. */
-  private boolean hasLostAnother(Node node, List<Node> cell) {
+  private long othersDismissed(Node node, List<Node> cell) {
     return cell.stream()
-        .anyMatch(other -> other != node && lostMs.containsKey(other.pace.from().url()));
+        .filter(other -> other != node && dismissedMs.containsKey(other.pace.from().url()))
+        .count();
   }
 
   private boolean hasWork(Node node) {

@@ -29,6 +29,7 @@ final class LoadMeter {
   private final Probation probation;
   private final double[] recent = new double[FULL_SAMPLES];
   private Pace pace;
+  private long caughtUpMs = Long.MIN_VALUE;
   private double busy;
   private double load;
   private int samples;
@@ -40,7 +41,12 @@ final class LoadMeter {
     this.context = context;
     this.ingest = ingest;
     this.probation = probation;
-    this.pace = new Pace(context.self(), Usage.NONE, 0, Map.of(), probation.lasts());
+    this.pace = new Pace(context.self(), Usage.NONE, 0, Map.of(), probation.lasts(), false);
+  }
+
+  /** Notes that a hot bucket is coming, whose writes may wait until their limit. */
+  void inheritHotBucket() {
+    caughtUpMs = context.loop().nowMs() + Timeouts.HANDOFF_MS;
   }
 
   Pace pace() {
@@ -54,7 +60,14 @@ final class LoadMeter {
     if (!context.patient()) {
       Usage usage =
           new Usage(ingest.lastLoad(), Math.max(ingest.busy(), context.loop().utilization()));
-      pace = new Pace(context.self(), usage, waitMs, callsMs, probation.lasts());
+      pace =
+          new Pace(
+              context.self(),
+              usage,
+              waitMs,
+              callsMs,
+              probation.lasts(),
+              context.loop().nowMs() < caughtUpMs);
     }
   }
 

@@ -12,8 +12,15 @@ import java.util.Map;
  * @param waitMs the longest that work has waited for this node alone
  * @param callsMs the longest that rows have taken to each other node, by its URL
  * @param onProbation see {@link Probation}
+ * @param catchingUp whether it has just inherited a hot bucket, and with it a backlog
  */
-record Pace(Member from, Usage usage, long waitMs, Map<String, Long> callsMs, boolean onProbation) {
+record Pace(
+    Member from,
+    Usage usage,
+    long waitMs,
+    Map<String, Long> callsMs,
+    boolean onProbation,
+    boolean catchingUp) {
   static final long SAMPLE_MS = 500;
 
   boolean behind() {

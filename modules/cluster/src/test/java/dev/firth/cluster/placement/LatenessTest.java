@@ -29,6 +29,7 @@ class LatenessTest {
   private final long[][] callsMs = new long[NODES][NODES];
   private final boolean[] silent = new boolean[NODES];
   private final boolean[] onProbation = new boolean[NODES];
+  private final boolean[] catchingUp = new boolean[NODES];
   private double busy = 0.4;
   private long nowMs;
 
@@ -107,14 +108,14 @@ class LatenessTest {
   }
 
   @Test
-  void noNodeGivesWayWhileItsCellCatchesUpWithAFailure() {
-    silent[1] = true;
-    slowWithin(3_000);
+  void aHotBucketsHeirGivesWayOnlyOnceItHasHadTimeToCatchUp() {
     slowDown(0);
-    assertThat(slowWithin(11_000)).isEmpty();
+    catchingUp[0] = true;
+    assertThat(slowWithin(6_000)).isEmpty();
     assertThat(lateness.isLate("n0")).isTrue();
 
-    assertThat(slowWithin(2_000)).containsExactly("n0");
+    catchingUp[0] = false;
+    assertThat(slowWithin(1_000)).containsExactly("n0");
   }
 
   @Test
@@ -125,8 +126,8 @@ class LatenessTest {
     slowWithin(5_000);
 
     slowDown(1);
-    assertThat(slowWithin(9_000)).isEmpty();
-    assertThat(slowWithin(3_000)).containsExactly("n1");
+    assertThat(slowWithin(4_000)).isEmpty();
+    assertThat(slowWithin(2_000)).containsExactly("n1");
   }
 
   @Test
@@ -219,6 +220,7 @@ class LatenessTest {
         .forEach(other -> calls.put(urls.get(other), callsMs[node][other]));
     Usage usage = new Usage(loads[node], busy);
     Member from = Model.member(urls.get(node));
-    lateness.add(new Pace(from, usage, waitsMs[node], calls, onProbation[node]), nowMs);
+    lateness.add(
+        new Pace(from, usage, waitsMs[node], calls, onProbation[node], catchingUp[node]), nowMs);
   }
 }

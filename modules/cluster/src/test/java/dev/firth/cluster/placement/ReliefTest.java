@@ -106,7 +106,7 @@ class ReliefTest {
         Usage usage = new Usage(BUCKETS[n] * BUCKET_LOAD, BUSY[n]);
         boolean full = BUSY[n] > Usage.FULL;
         seen.add(new Report(members.get(n), "", usage, full, false, 0, List.of(part), null), nowMs);
-        lateness.add(new Pace(members.get(n), usage, waitsMs[n], Map.of(), false), nowMs);
+        lateness.add(new Pace(members.get(n), usage, waitsMs[n], Map.of(), false, false), nowMs);
       }
       for (long i = 0; i < Observations.REPORT_MS / Pace.SAMPLE_MS; i++) {
         var _ = lateness.judge(plan, nowMs + i);
