@@ -38,7 +38,8 @@ class HedgingTest {
     store.hold("slow");
     CompletableFuture<Void> put = storage.put("slow", SEGMENT);
     store.hold("nothing");
-    loop.await(storage.put("quick", new byte[1]));
+    loop.advance(60);
+    loop.await(storage.put("quick", new byte[1 << 20]));
 
     loop.advance(3_000);
 

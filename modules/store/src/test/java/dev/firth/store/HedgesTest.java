@@ -39,9 +39,9 @@ class HedgesTest {
   void aLullOnAFullLinkLetsNoLargeCopyGo() {
     assertThat(hedges.trySpend(LARGE)).isTrue();
     for (int i = 0; i < 100; i++) {
-      hedges.succeeded(4_000, LARGE);
+      hedges.succeeded(0, 4_000, LARGE);
     }
-    hedges.succeeded(300, LARGE);
+    hedges.succeeded(0, 300, LARGE);
 
     assertThat(hedges.trySpend(LARGE)).isFalse();
   }
@@ -78,7 +78,7 @@ class HedgesTest {
   void copiesAreATenthOfWhatEndsOnTime() {
     int copies = 0;
     for (int i = 0; i < 1_000; i++) {
-      hedges.succeeded(100, i % 2 == 0 ? LARGE : SMALL);
+      hedges.succeeded(0, 100, i % 2 == 0 ? LARGE : SMALL);
       copies += hedges.trySpend(LARGE) ? 1 : 0;
     }
 
@@ -88,7 +88,7 @@ class HedgesTest {
   @Test
   void aLongCalmSavesUpOnlyAFewCopies() {
     for (int i = 0; i < 1_000; i++) {
-      hedges.succeeded(100, LARGE);
+      hedges.succeeded(0, 100, LARGE);
     }
     int copies = 0;
     while (hedges.trySpend(SMALL)) {
