@@ -1,6 +1,6 @@
 # The compiler's limits, and what else a profile offers
 
-Nodes have since been given [the JVM's own trap limits](even-flushes.md#trap-limits).
+Nodes of 16 cores or more have since been given [the JVM's own trap limits](even-flushes.md#trap-limits).
 
 ## The problem
 

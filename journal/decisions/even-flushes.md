@@ -93,7 +93,7 @@ Then all of `fleet-kill` ran on the default store, at 148b8aba, in turn. Every r
 | 0 | 13 s | 1,121 | 88.8 | 0.97 | 2.5, 19.0, **27.0 s** | 10.1 s | 7.1 s |
 | The JVM's own | 1 s | 1,309 | 99.0 | 1.14 | 1.0, 13.8, **20.7 s** | 4.8 s | 6.3 s |
 
-The JVM's own limits were better in each pair, but had the quieter host in two. Beside the one quiet run with zero they gain 0 to 2% for each core, and 3 to 5 s of the longest wait. So this takeover gives no reason for limits of zero, and nodes now have the JVM's own. Calm `fleet` was not run with them at full size.
+The JVM's own limits were better in each pair, but had the quieter host in two. Beside the one quiet run with zero they gain 0 to 2% for each core, and 3 to 5 s of the longest wait. So this takeover gives no reason for limits of zero, and nodes of 16 cores or more now have the JVM's own. [Small ones did worse with them](../runs/a-cell-with-shorter-waits.md). Calm `fleet` was not run with them at full size.
 
 **Why the survivors fall behind was not traced,** and no build without even flushes ran beside these. The machine had four cores idle. One lead is the buffer: a survivor must take 300 MB/s, and at 250 it already holds up to 530 MB of the 600 at which senders must ask.
 

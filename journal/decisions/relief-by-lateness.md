@@ -2,6 +2,8 @@
 
 This amends [the planner under pressure](planner-under-pressure.md) and [one judge of health](one-judge-of-health.md). Figures are the longest wait for an acknowledgement, by seed, in the simulation with costs: ten machines about 40% busy, 260 MB/s, half of it from gateways, and a store as slow as S3. A difference of less than twofold in one seed shows little.
 
+The first runs on real machines [changed the measure, and brought back the full node's exception](../bugs/hot-buckets-heir-gave-way.md).
+
 ## The problem
 
 Every write of many keys needs every owner, so one slow node stops a cell. A dead one costs 4 s. The planner judged by CPU alone, needed 13 s to call a node full, passed over it for 15 s after any handoff, and then had the slow node run its own moves. A full node was still dealt half as much as one that was half idle. On 70 machines that [made gateways wait 31 s](../bugs/slow-node-cost-more-than-a-dead-one.md).
