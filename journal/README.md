@@ -36,6 +36,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Writes to many partitions](decisions/many-partitions.md)
 - [Segments have a largest size, and hedges go out sooner](decisions/bounded-segments.md)
 - [Segments and bundles gather while the one before is on its way](decisions/group-commit.md)
+- [Why a slow store cost two cores, and even flushes](decisions/even-flushes.md)
 
 ## Writes of many keys
 
@@ -45,6 +46,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [One budget of calls for a node's bundles, and other tries at `fleet-gateways`](decisions/pace-of-bundles.md). *The budget is superseded by [gathering](decisions/group-commit.md).*
 - [Keeping the 15 s for bundles](decisions/bundles-in-trouble.md)
 - [A bundle needs no room at all its owners at once](decisions/bundles-past-full-owners.md): and three misses that remain
+- [Bundles begin on a common beat, and close their owners' segments](decisions/bundles-on-a-common-beat.md)
+- [Gateways' rows stay off the heap, and their sockets off the loop](decisions/gateways-rows-off-the-heap.md)
 
 ## Write IDs and retries
 
@@ -73,6 +76,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Cuts that leave everyone alive](decisions/partial-cuts.md): network partitions, and messages through the store
 - [When every node is killed](decisions/cold-start.md)
 - [A slow peer is not a failed one](decisions/silent-links.md)
+- [The slowest write after one failure, at a cell's peak](decisions/slowest-write-after-a-failure.md)
 
 ## Flow control and memory
 
@@ -98,6 +102,8 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Heirs deal a dead node's buckets, and ask nobody](decisions/dealing-without-a-survey.md)
 - [A hot bucket's heir makes way during the takeover](decisions/making-way-for-a-hot-bucket.md)
 - [The planner under pressure](decisions/planner-under-pressure.md): sudden loads, half of the nodes leaving, and 70 machines
+- [A planned move waits only for its last bundles and one swap](decisions/prepared-moves.md)
+- [Relief by lateness](decisions/relief-by-lateness.md)
 
 ## Commits, versions and clocks
 
@@ -129,6 +135,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [Views and renames](decisions/views-and-renames.md)
 - [Each key's latest row](decisions/latest-rows.md)
 - [Trino's corrections beside compaction](decisions/trino.md)
+- [What engines and erasures still leave open](decisions/what-engines-and-erasures-leave.md)
 
 ## Compaction, garbage and erasure
 
@@ -174,6 +181,7 @@ Entries use the architecture's terms, and three shorthands. "The 10 s" is the li
 - [A million input files, from 2,000 workers](decisions/a-million-input-files.md)
 - [An import's status says how far it is](decisions/status-of-an-import.md)
 - [Other writers' Parquet: believe the pages, and read them in one way](decisions/statistics-from-pages.md)
+- [One claim decides which command loads a file](decisions/one-claim-for-a-file.md)
 
 ## Clients and ways to write
 

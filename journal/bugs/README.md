@@ -24,6 +24,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [HTTP writes of several keys got 503 during a doubling or a move](waiting-shares-did-not-follow-their-bucket.md)
 - [The window for writes of several keys took slow rounds for a slow link](window-closed-by-slow-rounds.md). *Rounds are superseded by [bundles](../decisions/bundles.md).*
 - [Writes of several keys took over 15 s when no node could reach another](waits-across-a-cut.md)
+- [A late copy of a cancelled proposal stopped a table for 6 s](late-copy-of-a-cancelled-proposal.md)
 
 ## Write IDs and retries
 
@@ -54,6 +55,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [Past the memory for IDs, a stream's new writes read the store one by one](new-ids-read-one-by-one.md)
 - [A true retry of a protobuf message was refused after the upgrade](protobuf-retry-refused-after-upgrade.md)
 - [A bucket that waited to be owned lost its merged write IDs](opening-bucket-lost-its-merged-ids.md)
+- [A new owner answered a repeat before it had checked its bucket](repeat-answered-before-the-mark.md)
 
 ## Failure detection and takeover
 
@@ -79,6 +81,10 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [A node that lost the store held up a new table for over 10 s](spare-without-the-store.md)
 - [A version had a write without one of the same millisecond](cut-within-a-millisecond.md)
 - [Two successors of a committer each waited with part of the flushes](rival-committers-split-the-flushes.md)
+- [The hot bucket's heir gave way in the midst of its backlog](hot-buckets-heir-gave-way.md)
+- [A slow node cost its writers far more than a dead one](slow-node-cost-more-than-a-dead-one.md)
+- [A node gave way for the wait behind one slow put](slow-put-passed-for-a-slow-node.md)
+- [An owner whose puts hung kept its rows for over 10 s, if one witness was slow](slow-witness-beside-hanging-puts.md)
 
 ## Flow control and memory
 
@@ -178,6 +184,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [A misspelt table property was taken, and did nothing](misspelt-properties-did-nothing.md)
 - [A machine that a hypervisor had paused could make a drop that was given up](paused-machine-made-a-late-drop.md)
 - [The clients repeated a drop without a key](repeated-drop-had-no-key.md)
+- [A doubling added its wait to a takeover's, and waited for an engine](doubling-behind-other-waits.md)
 
 ## History, engines and the catalog
 
@@ -242,6 +249,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [Overwrites still removed unread rows: their own application's, after an EXPLAIN, and in Trino's queue](overwrites-removed-their-own-applications-rows.md)
 - [The Spark example ignored a cluster's own authority](spark-example-ignored-the-authority.md)
 - [A view refused a replacement whose schema it already had](view-refused-a-schema-that-it-had.md)
+- [What was left of the wrong overwrites: one fix, one that failed, and why the rest cannot be told apart](overwrites-that-cannot-be-told-apart.md)
 
 ## Compaction, garbage and erasure
 
@@ -304,6 +312,9 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [An erasure took another table's lists of inputs](erasure-took-another-tables-inputs.md)
 - [Rows for every time to come kept old rows](future-rows-kept-others.md)
 - [Files with future times were no longer merged](future-times-stopped-merges.md)
+- [An erasure lost its first version to thinning at every try](erasure-chased-the-thinning.md)
+- [An erasure may hand a committed copy to the collector (no bug)](erasure-discards-a-committed-copy.md)
+- [An erasure took its own rewrite for another's, and cost followers their offsets](erasure-took-its-own-rewrite-for-anothers.md)
 
 ## The object store
 
@@ -319,6 +330,9 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [Both limits broke while the store lost requests](store-loses-requests.md). *Continued in [failures in a row](../decisions/failures-in-a-row.md).*
 - [A stall of the store of just under 10 s breaks the 10 s](store-stalls.md)
 - [On MinIO, a node took an empty disk for its own](minio-heartbeat-made-its-own-record.md)
+- [Rows missed the 10 s where a table's head and its drafts were slow](slow-drafts-beside-a-slow-head.md)
+- [A slow put barred its own copy, and stopped a cell for five seconds](straggler-barred-its-own-copy.md)
+- [A key that is stuck for everyone was looked into without a pause](stuck-key-was-looked-into-without-pause.md)
 
 ## Damage, restores and stuck tables
 
@@ -547,6 +561,8 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [The fixes to guesses about text added a row, and joined two](new-guesses-added-and-joined-rows.md)
 - [A refused replacement was reported as damage](refused-replacement-was-called-damage.md)
 - [Three commands knew a file in three ways](three-commands-knew-a-file-in-three-ways.md)
+- [Files of earlier releases were doubled, or stopped a job](copies-of-earlier-releases-files.md)
+- [Three kinds of job stopped at a column that they could have added](jobs-that-could-not-add-a-column.md)
 
 ## Clients and ways to write
 
@@ -771,6 +787,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [Revoking the subject of a token that names none did nothing](revoked-subject-still-wrote.md)
 - [The status understated lags, and overstated the nodes needed](status-understated-trouble.md)
 - [After a restore, the new admin's Spark could not commit](hold-refused-a-loads-token.md)
+- [A node woke with stopped clocks, and passed on writes under a revoked token](woken-node-passed-writes-on.md)
 
 ## Tests and benchmarks
 

@@ -129,6 +129,10 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [What the fixes of 0.7.0 cost `fleet`](what-the-fixes-of-0.7-cost.md)
 - [Upgrades with the real 0.6.0](upgrade-from-0.6.0.md)
 - [10,000 fresh seeds before 0.7.0](fresh-seeds-before-0.7.md)
+- [One cell on separate machines, with shorter waits](a-cell-with-shorter-waits.md)
+- [The speed of 0.7 on one machine](speed-of-0.7-on-one-machine.md)
+- [Where the time of `fleet-night` goes in 0.7.0](where-the-time-goes-in-0.7.md)
+- [Where the time of `fleet-night` went in 0.6.0](where-the-time-went-in-0.6.md)
 
 ## Tests and benchmarks
 
@@ -141,6 +145,7 @@ Measurements, tests and reviews, each of the code as it was then. The [journal's
 - [The fault tests that had been eased, put back or reviewed](eased-tests-put-back.md)
 - [Review of the fault tests that the catalog's fixes changed](review-of-changed-catalog-tests.md)
 - [Review of the tests that the fixes to upkeep changed](review-of-changed-upkeep-tests.md)
+- [A review of the fault tests that changed with the work on speed](review-of-fault-tests-changed-for-speed.md)
 
 ## Damage, restores and stuck tables
 

@@ -12,7 +12,7 @@ The first is answered in [the decision on beats](../decisions/bundles-on-a-commo
 
 ## The answer to the second
 
-**The medians fell by a third, and the tail did not change.** Gateways are at about their aim. Robots, the p99 and the 5 s are missed.
+**The medians fell by a third, and the tail did not improve.** Gateways are at about their aim. Robots, the p99 and the 5 s are missed.
 
 | Aim | 0.6.0, six runs | The new code, nine runs | Verdict |
 |---|---|---|---|
