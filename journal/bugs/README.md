@@ -126,7 +126,7 @@ Each entry tells how a fault was found, its cause, and the fixes that were tried
 - [One acknowledged write of sparse, wide rows killed every node](sparse-write-killed-every-node.md)
 - [A very large call on a stuck table held up other large calls](stuck-call-held-up-large-calls.md)
 - [Slow uploads shut out gateways' writes](slow-uploads-shut-out-quick-ones.md)
-- [Offers with very long partition values run every node out of memory (open)](offers-fill-their-committers-heap.md)
+- [Offers with very long partition values ran every node out of memory](offers-fill-their-committers-heap.md)
 
 ## Commits, versions and clocks
 

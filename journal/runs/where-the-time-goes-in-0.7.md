@@ -55,7 +55,7 @@ The logs put 763 segments a second, or 11 for each node.
 
 The longest wait after the seven kills was 8.8 s, where 0.6.0's was 31 s. But **the 15 s broke before any fault,** from the last 10 s of the warm-up, in `frames_2` and `events_0`. `frames_0` followed around the pause, until 54 s.
 
-In each of the first spans of 10 s, three or four machines were under 8% idle, mostly with a fifth of their time withheld. The worst, node-0031, took only 10 MB/s. It was 0 to 7% idle in five of the nine spans from -20 to 70 s, and gave way as slow only at 77 s. Others were being given buckets meanwhile, and there were 883 moves where 0.6.0 had 614. I did not trace why relief failed it.
+In each of the first spans of 10 s, two to five machines were under 8% idle, mostly with a fifth of their time withheld. The worst, node-0031, took only 10 MB/s. It was 0 to 7% idle in five of the ten spans from -20 to 80 s, and gave way as slow only at 77 s. Others were being given buckets meanwhile, and there were 883 moves where 0.6.0 had 614. I did not trace why relief failed it.
 
 **This may be a regression, and one run cannot tell.** The machines were 6 points less idle than under 0.6.0, on like hosts. The suspects:
 
@@ -63,3 +63,7 @@ In each of the first spans of 10 s, three or four machines were under 8% idle, m
 2. **Relief moves more,** and no late node is found while over a third of its cell is behind.
 
 The next run should take turns with 0.6.0, and with owners that can slow the beat.
+
+## The simulation
+
+At 9886325e, which has all of this work, the 10,000 new seeds from 13,000,000 passed.
