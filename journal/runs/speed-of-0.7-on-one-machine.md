@@ -109,3 +109,19 @@ The medians are 100.1 and 121.3 MB/s per core, and every new run is above every 
 | `io` | 0.08 | 0.07 | 0.10 | 0.07 | 0.07 | 0.07 |
 
 Other threads took at most 0.04 cores each. Against run 5, the nodes took 1.3 to 2.1 cores fewer. Of that, 1.3 to 1.4 is in `background`, which [even flushes](../decisions/even-flushes.md) set out to cut. `stream` took 0.3 to 0.4 more.
+
+## `fleet-kill`
+
+Six earlier runs of the new code had all broken the 15 s, with no control. So 0.6.0 and fac64dde took turns. **Both break it in every run,** and no run counts. Nothing else broke.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Build | 0.6.0 | New | 0.6.0 | New | 0.6.0 | New |
+| Withheld, s | 13 | 2.8 | 110 | 85 | 55 | 3.8 |
+| MB/s of 1,500 | 1,298 | 1,251 | 1,320 | 1,263 | 1,081 | 1,338 |
+| MB/s per node core | 90.7 | 95.9 | 95.3 | 97.3 | 85.6 | 103.1 |
+| Ack p99, s | 15.1 | 14.1 | 13.1 | 15.5 | 18.6 | 13.4 |
+| Longest wait, s | 21.8 | 21.1 | 21.0 | 26.4 | 30.2 | 18.8 |
+| Longest invisible, s | 7.2 | 7.4 | 6.5 | 7.2 | 7.2 | 6.8 |
+
+The five survivors take no more than before, although they use less CPU for it. So CPU is probably not what limits them. The [write buffer](../decisions/even-flushes.md) is the lead, and is untested.

@@ -2,7 +2,7 @@
 
 **The medians fell by a quarter. The 15 s broke again, by 30.5 s, and in three tables where [0.6.0's run](where-the-time-went-in-0.6.md) had one.** All 329 million rows were right, and each was visible within 7.7 s.
 
-This is one run of 9d8a709a with timing logs, on 70 nodes of 2 vCPUs that were not picked, and a store as slow as S3. One node is paused at 20 s, one is killed at 75 s, and seven at 110 s. It had no control on its machines. The store had the 56 least crowded of the others. The clients had the rest, and some of those lost a third to a half of their time, which is part of their waits and of the imports'.
+This is one run of fac64dde with timing logs, on 70 nodes of 2 vCPUs that were not picked, and a store as slow as S3. One node is paused at 20 s, one is killed at 75 s, and seven at 110 s. It had no control on its machines. The store had the 56 least crowded of the others. The clients had the rest, and some of those lost a third to a half of their time, which is part of their waits and of the imports'.
 
 Stages are means in ms, over the sampled writes from p45 to p55 and over those beyond p99. 0.6.0's stages were from one cell, and these are from all.
 
